@@ -7,6 +7,6 @@ returned 1. Version 0.3.0 does the same.
 
 **Cause.** A restore computes each digest again from the key's name, and dropped a marker without one.
 
-**Fix.** Under the same hash seed it keeps the stored digest. Another cluster cannot compute one, and the command's warning now says so.
+**Fix.** Under the same hash seed it keeps the stored digest. Another cluster cannot compute one, so there the whole slot is [lost](lost-slots.md).
 
 **Test.** `BackupLossScenario.KeyWithALostNameStaysLostInItsOwnCluster`.

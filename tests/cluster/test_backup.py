@@ -185,7 +185,8 @@ def test_backup_is_complete_while_slots_migrate(start_cluster, start_loaded_clus
         finally:
             stop.set()
         migrations.result()
-    stored_bytes = sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file())
+    stored_bytes = sum(path.stat().st_size for path in tmp_path.glob("shard-*/*"))
+    assert len(list(tmp_path.glob("generation-*"))) <= 2
     assert stored_bytes < 3 * KEY_COUNT * len(make_value(0))
 
 

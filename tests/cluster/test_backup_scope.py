@@ -29,7 +29,9 @@ def test_restore_of_a_salvage_spares_slots_that_left_its_shard(start_cluster, bu
         client.execute_command("SET", key, "current")
 
     restore = ("restore", "--input-dir", tmp_path, "--replace")
-    output = cluster.run_admin_command(*restore).stdout
+    assert "they are not lost" in cluster.run_admin_command(*restore, check=False).stderr
+    assert [client.execute_command("GET", key) for key in keys] == [b"current"] * 2
+    output = cluster.run_admin_command(*restore, "--slots", "0-16383").stdout
     refused = cluster.run_admin_command(*restore, "--slots", migrated_slot, check=False)
     assert [client.execute_command("GET", key) for key in keys] == [b"current", b"salvaged"]
     assert f"Skipped slots {migrated_slot}" in output
@@ -59,7 +61,8 @@ def test_restore_of_a_salvage_spares_slots_that_left_and_returned(start_cluster,
         cluster.create_client().execute_command("SET", key, "current")
     cluster.migrate_slots(compute_slot("returned"), 0)
 
-    output = cluster.run_admin_command("restore", "--input-dir", tmp_path, "--replace").stdout
+    restore = ("restore", "--input-dir", tmp_path, "--replace", "--slots", "0-16383")
+    output = cluster.run_admin_command(*restore).stdout
     client = cluster.create_client()
     assert [client.execute_command("GET", key) for key in keys] == [b"current", b"salvaged"]
     assert f"Skipped slots {compute_slot('returned')}" in output

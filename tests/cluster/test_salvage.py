@@ -1,8 +1,12 @@
 """The runbook for a shard whose copies are all damaged."""
 
 import random
+import shutil
 
-from harness import wait_until
+import pytest
+
+from harness import ReplyError, wait_until
+from released_data import ARCHIVE_DIRECTORY
 
 KEY_COUNT = 2000
 MEMBER_COUNT = 5000
@@ -46,8 +50,12 @@ def damage_value(directory, index):
 def assert_data(cluster, lost_indexes):
     with cluster.create_client() as client:
         for index in range(KEY_COUNT):
-            expected = None if index in lost_indexes else make_value(index)
-            assert client.execute_command("GET", f"key:{index}") == expected
+            if index in lost_indexes:
+                with pytest.raises(ReplyError, match="data loss"):
+                    client.execute_command("INCR", f"key:{index}")
+                client.execute_command("DEL", f"key:{index}")
+            else:
+                assert client.execute_command("GET", f"key:{index}") == make_value(index)
         assert client.execute_command("ZCARD", "board") == MEMBER_COUNT
         assert client.execute_command("ZRANK", "board", "player:0") == MEMBER_COUNT - 1
     cluster.run_admin_command("verify")
@@ -61,7 +69,9 @@ def test_salvage_merges_damaged_copies_into_a_backup(start_cluster, tmp_path):
             damage_value(directory, damaged_index)
     backup_directory = tmp_path / "salvaged"
     command = ("salvage", "--output-dir", backup_directory)
-    lines = cluster.build.run_pinkv(*command, *directories).stdout.splitlines()
+    result = cluster.build.run_pinkv(*command, *directories, check=False)
+    assert result.returncode == 1
+    lines = result.stdout.splitlines()
     assert [line for line in lines if line.startswith("loss:")] == [
         'loss: key "key:7" in slot 15047 is lost'
     ]
@@ -104,3 +114,41 @@ def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
     assert {condition["name"] for condition in cluster.get_status()["conditions"]} >= {
         "copy_damaged"
     }
+
+
+def test_salvage_of_released_copies_with_missing_files(start_cluster, tmp_path):
+    """A manifest of 0.3.0 does not tell whether a missing file held keys or members."""
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / "0.3.0.tar.xz", tmp_path)
+    copies = [next((tmp_path / name).glob("shard-0-*")) for name in ("n1", "n2")]
+    complete_cluster, cluster = (start_cluster(shard_count=1) for _ in range(2))
+    cluster.build.run_pinkv("salvage", "--output-dir", tmp_path / "complete", *copies)
+    complete_cluster.run_admin_command("restore", "--input-dir", tmp_path / "complete")
+    for directory, pattern in zip(copies, ("*.values", "*.range"), strict=True):
+        for path in directory.glob(pattern):
+            path.unlink()
+    command = ("salvage", "--output-dir", tmp_path / "salvaged", *copies)
+    assert cluster.build.run_pinkv(*command, check=False).returncode == 1
+
+    with complete_cluster.connect_to_primary("key") as primary:
+        expected = {
+            key: primary.execute_command("DUMP", key)
+            for key in primary.execute_command("KEYS", "*")
+        }
+
+    def count_errors():
+        error_count = 0
+        with cluster.connect_to_primary("key") as primary:
+            for key, payload in expected.items():
+                try:
+                    assert primary.execute_command("DUMP", key) == payload
+                except ReplyError as error:
+                    if "data loss" not in str(error):
+                        raise
+                    error_count += 1
+        return error_count
+
+    cluster.run_admin_command("restore", "--input-dir", tmp_path / "salvaged")
+    assert count_errors() > 0
+    cluster.run_admin_command("restore", "--input-dir", tmp_path / "salvaged/guesses", "--replace")
+    cluster.run_admin_command("accept-loss", "--slots", "0-16383")
+    assert count_errors() == 0

@@ -1,5 +1,7 @@
 """Salvage of a collection whose rename has an unreadable tombstone."""
 
+from harness import ReplyError
+
 MEMBER_COUNT = 2000
 
 
@@ -50,8 +52,17 @@ def test_salvage_of_two_copies_survives_both_names_of_a_paged_string(start_clust
     copies = [min((cluster.directory / name).glob("shard-0-*")) for name in (older_node, primary)]
     max(copies[1].glob("*.values")).unlink()
 
-    output = cluster.build.run_pinkv("salvage", "--output-dir", tmp_path, *copies).stdout
-    assert "was renamed to or from" in output
+    output = cluster.build.run_pinkv("salvage", "--output-dir", tmp_path, *copies, check=False)
+    assert "Salvaged" in output.stdout
     target = start_cluster(shard_count=1)
-    target.run_admin_command("restore", "--input-dir", tmp_path)
+    for directory in (tmp_path, tmp_path / "guesses"):
+        target.run_admin_command("restore", "--input-dir", directory, "--replace")
+    target.run_admin_command("accept-loss", "--slots", "0-16383")
+    replies = set()
+    for key in ("{events}:old", "{events}:new"):
+        try:
+            replies.add(target.create_client().execute_command("GET", key))
+        except ReplyError as error:
+            replies.add(str(error).partition(":")[0])
+    assert replies == {b"x" * 5000 + b"y", "ERR data loss"}
     assert target.create_client().execute_command("GET", "intact") == b"saved"

@@ -85,7 +85,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch,
                                    is_damaged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UncertainHandoff, operation_id, target, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryRecord, id, recovery_epoch, choice,
-                                                absent_nodes, uncertain_handoffs)
+                                                absent_nodes, other_closed_copies,
+                                                uncertain_handoffs)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 

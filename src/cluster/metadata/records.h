@@ -122,6 +122,13 @@ struct RecoveryChoice {
   bool is_damaged = false;
 };
 
+// What the closed copies on other nodes may add to the survivor of a `pinkv recover-shard`.
+enum class OtherClosedCopies : uint8_t {
+  kNone,
+  kNotLater,  // They may have what the survivor cannot read.
+  kLater,     // One has writes after the survivor's log.
+};
+
 // Slots that a migration may have handed off in the part of the log that a recovery has lost.
 struct UncertainHandoff {
   uint64_t operation_id = 0;
@@ -135,6 +142,7 @@ struct RecoveryRecord {
   Epoch recovery_epoch;  // A view raises ShardRecord::recovery_epoch to it.
   std::optional<RecoveryChoice> choice{};
   std::vector<std::string> absent_nodes{};  // The first election does not wait for their hosts.
+  OtherClosedCopies other_closed_copies = OtherClosedCopies::kNone;  // For the survivor's salvage.
   std::vector<UncertainHandoff> uncertain_handoffs{};  // The shard's primary resolves them.
 };
 

@@ -71,6 +71,10 @@ Status BackupService::CheckRestorable(const PrepareRestoreRequest& prepare) cons
                        slots.ToString());
     }
   }
+  if (const SlotSet slots = request.slots - log_.context().store.lost_slots();
+      prepare.requires_lost_slots && !slots.empty()) {
+    return MakeError(ErrorCode::kConflict, "slots {} are no longer lost", slots.ToString());
+  }
   for (const SlotId slot : request.slots.ToVector()) {
     const uint64_t key_count = log_.context().store.CountKeys(slot);
     if (key_count > 0 && !request.replaces_keys) {

@@ -17,6 +17,13 @@ LostSlotService::LostSlotService(OwnershipLog& log)
   scope_.Spawn(ReportLostSlots());
 }
 
+Task<> LostSlotService::Answer(LostSlotsRequest /*request*/,
+                               std::unique_ptr<PeerConnection> connection) {
+  const Status status = co_await log_.WaitForCommit();
+  co_await connection->Reply(status ? Result<SlotSet>(context_.store.lost_slots())
+                                    : std::unexpected(status.error()));
+}
+
 Task<> LostSlotService::Answer(AcceptLossRequest request,
                                std::unique_ptr<PeerConnection> connection) {
   co_await connection->Reply(co_await AcceptLoss(std::move(request.slots)));

@@ -14,11 +14,13 @@ class LostSlotService {
  public:
   explicit LostSlotService(OwnershipLog& log);
 
-  void Accept(AcceptLossRequest request, std::unique_ptr<PeerConnection> connection) {
+  template <typename Request>
+  void Accept(Request request, std::unique_ptr<PeerConnection> connection) {
     scope_.Spawn(Answer(std::move(request), std::move(connection)));
   }
 
  private:
+  Task<> Answer(LostSlotsRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> Answer(AcceptLossRequest request, std::unique_ptr<PeerConnection> connection);
   Task<Result<AcceptedLoss>> AcceptLoss(SlotSet slots);
   Task<> ReportLostSlots();

@@ -113,6 +113,8 @@ struct PrepareRestoreRequest {
   RestoreRequest restore;
   // Those of a salvaged copy. It fails with kConflict if a slot has migrated since.
   std::optional<std::vector<SlotClaim>> generations{};
+  bool requires_lost_slots =
+      false;  // It then fails with kConflict if a slot serves. Format level 5.
 };
 
 // Answered by a SlotSet: the slots whose generation in the shard is above that in `generations`.
@@ -148,7 +150,10 @@ struct ChangeOutcome {
   bool is_committed = false;
 };
 
-// ---- Of `pinkv accept-loss`, to a primary. Requires format level 5.
+// ---- About lost slots, to a primary. They require format level 5.
+
+// Answered by a SlotSet.
+struct LostSlotsRequest {};
 
 // Answered by AcceptedLoss once the change is committed.
 struct AcceptLossRequest {
@@ -176,7 +181,7 @@ using MigrationRequest =
                  BackupCutRequest, RestoreRequest, RelayedStageRequest, OverlappedTailRequest,
                  CheckExporterRequest, CatchUpRequest, UpdateLeaseRequest, ImportStateRequest,
                  PrepareRestoreRequest, PrepareFlushRequest, ChangeOutcomeRequest,
-                 MigratedSlotsRequest, AppliedHandoffRequest, AcceptLossRequest>;
+                 MigratedSlotsRequest, AppliedHandoffRequest, AcceptLossRequest, LostSlotsRequest>;
 
 // ---- The tail stream
 

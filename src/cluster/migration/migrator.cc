@@ -130,7 +130,8 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
                        std::is_same_v<Request, MigratedSlotsRequest> ||
                        std::is_same_v<Request, BackupCutRequest>) {
     primary_tasks_->backups.Accept(std::move(request), std::move(connection));
-  } else if constexpr (std::is_same_v<Request, AcceptLossRequest>) {
+  } else if constexpr (std::is_same_v<Request, AcceptLossRequest> ||
+                       std::is_same_v<Request, LostSlotsRequest>) {
     primary_tasks_->lost_slots.Accept(std::move(request), std::move(connection));
   } else {
     primary_tasks_->exporter.Accept(std::move(request), std::move(connection));

@@ -314,6 +314,7 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
       .id = id,
       .recovery_epoch = shard.record.recovery_epoch,
       .absent_nodes = {unreachable_nodes.begin(), unreachable_nodes.end()},
+      .other_closed_copies = survivor.other_closed_copies,
       .uncertain_handoffs = FindUncertainHandoffs(view, id)};
   step.transaction.writes.push_back({GetRecordKey(recovery), EncodeRecord(recovery)});
   // The log may get shorter, and a primary publishes only claims above the stored address.

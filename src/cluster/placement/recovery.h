@@ -15,6 +15,7 @@ struct RecoverySurvivor {
   CopyId copy;
   std::string node;
   bool is_open = true;  // Otherwise it becomes a member without ports. See FindUnopenedMember.
+  OtherClosedCopies other_closed_copies = OtherClosedCopies::kNone;
 };
 
 // Makes `survivor` the only voter, so that it can seal alone, and replaces the members on

@@ -121,6 +121,21 @@ std::string DescribeCandidate(const Candidate& copy) {
           : "");
 }
 
+// The first of `candidates` is the survivor. A salvage on its node reads that node's closed copies.
+OtherClosedCopies ClassifyOtherClosedCopies(std::span<const Candidate> candidates) {
+  const Candidate& survivor = candidates.front();
+  OtherClosedCopies result = OtherClosedCopies::kNone;
+  for (const Candidate& other : candidates.subspan(1)) {
+    if (other.path.empty() || (survivor.is_damaged && other.node == survivor.node)) continue;
+    if (std::pair(other.end_epoch, other.end_address) >
+        std::pair(survivor.end_epoch, survivor.end_address)) {
+      return OtherClosedCopies::kLater;
+    }
+    if (survivor.is_damaged) result = OtherClosedCopies::kNotLater;
+  }
+  return result;
+}
+
 // The first of `candidates` is the survivor.
 std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
                          std::span<const Candidate> candidates) {
@@ -144,6 +159,13 @@ std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
   }
   for (const Candidate& other : candidates.subspan(1)) {
     if (!other.path.empty()) text += ". There is also a " + DescribeCandidate(other);
+  }
+  if (const auto others = ClassifyOtherClosedCopies(candidates);
+      others != OtherClosedCopies::kNone) {
+    text += fmt::format(
+        ". A `pinkv salvage` of all closed copies may have more, so {} fail until you restore it "
+        "or run `pinkv accept-loss`",
+        others == OtherClosedCopies::kLater ? "all slots" : "the slots with unreadable data");
   }
   return text;
 }
@@ -247,11 +269,14 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   const SlotSet endangered_slots =
       FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
   // Under a new id the node salvages the copy, and retains the original.
-  const bool is_salvaged = survivor.is_damaged || !endangered_slots.empty();
+  const OtherClosedCopies other_copies = ClassifyOtherClosedCopies(candidates);
+  const bool is_salvaged =
+      survivor.is_damaged || !endangered_slots.empty() || other_copies == OtherClosedCopies::kLater;
   const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
   CO_ASSIGN_OR_RETURN(
       PlanStep step,
-      PlanShardRecovery(*view, shard.id, {id, survivor.node, survivor.path.empty() && !is_salvaged},
+      PlanShardRecovery(*view, shard.id,
+                        {id, survivor.node, survivor.path.empty() && !is_salvaged, other_copies},
                         ListUnreachableNodes(reports)));
   const std::string description =
       DescribeLoss(shard, reports, candidates) +

@@ -324,8 +324,11 @@ Task<Status> CopySupervisor::SalvageRetainedCopies(HostedCopy& copy) {
   // Under this name, the next start deletes an unfinished result.
   const std::string path =
       fmt::format("{}.{:x}.removed", directory_.GetCopyPath(copy.identity), runtime.GetRandom());
-  const Result<SalvageReport> report =
-      co_await SalvageIntoCopy(std::move(input), path, view->shards.at(shard).record.epoch);
+  const auto recovery = view->recoveries.find(shard);
+  const Result<SalvageReport> report = co_await SalvageIntoCopy(
+      std::move(input), path, view->shards.at(shard).record.epoch,
+      recovery == view->recoveries.end() ? OtherClosedCopies::kNone
+                                         : recovery->second.record.other_closed_copies);
   if (!report) {
     retained_.FinishDeletion(path);
     co_return MakeError(ErrorCode::kAborted, "cannot salvage: {}", report.error());
@@ -333,6 +336,11 @@ Task<Status> CopySupervisor::SalvageRetainedCopies(HostedCopy& copy) {
   for (const std::string& loss : report->losses) LogWarning("shard {}: {}", shard, loss);
   LogWarning("shard {}: salvaged {} keys up to log address {}, with {} losses", shard,
              report->key_count, report->end.address, report->losses.size());
+  while (!report->lost_slots.empty() && !loop_.cluster.view()->IsFormatLevel5Enabled()) {
+    loop_.closed_copy_details[shard] =
+        "its salvage has lost slots, which require version 0.5 on every node that is not drained";
+    co_await loop_.cluster.changed().Wait();
+  }
   copy.source_path = path;
   copy.needs_salvage = false;
   co_return {};

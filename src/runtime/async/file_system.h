@@ -75,6 +75,8 @@ class FileSystem {
   virtual Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) = 0;
   // Atomically replaces `to`. Both paths are in the same directory. Works on directories too.
   virtual Task<Status> Rename(std::string from, std::string to) = 0;
+  // Gives the file `from` the further name `to`. Fails with kAlreadyExists if that exists.
+  virtual Task<Status> Link(std::string from, std::string to) = 0;
   // Removes a file or an empty directory.
   virtual Task<Status> Remove(std::string path) = 0;
   // Creates `path` and its missing parents, durably. Succeeds if it exists.

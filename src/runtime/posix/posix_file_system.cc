@@ -60,6 +60,12 @@ Status RenameBlocking(const std::string& from, const std::string& to) {
   return {};
 }
 
+Status LinkBlocking(const std::string& from, const std::string& to) {
+  const std::string subject = fmt::format("{} to {}", from, to);
+  if (link(from.c_str(), to.c_str()) != 0) return MakeFileError(errno, "link", subject);
+  return {};
+}
+
 Status RemoveBlocking(const std::string& path) {
   if (std::remove(path.c_str()) != 0) return MakeFileError(errno, "remove", path);
   return {};
@@ -173,6 +179,10 @@ Task<Result<std::unique_ptr<File>>> PosixFileSystem::OpenFile(std::string path, 
 
 Task<Status> PosixFileSystem::Rename(std::string from, std::string to) {
   return RunOnWorker(RenameBlocking, std::move(from), std::move(to));
+}
+
+Task<Status> PosixFileSystem::Link(std::string from, std::string to) {
+  return RunOnWorker(LinkBlocking, std::move(from), std::move(to));
 }
 
 Task<Status> PosixFileSystem::Remove(std::string path) {

@@ -29,6 +29,7 @@ class PosixFileSystem : public FileSystem {
 
   Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) final;
   Task<Status> Rename(std::string from, std::string to) final;
+  Task<Status> Link(std::string from, std::string to) final;
   Task<Status> Remove(std::string path) final;
   Task<Status> CreateDirectories(std::string path) final;
   Task<Status> SyncDirectory(std::string path) final;

@@ -157,7 +157,10 @@ Task<Result<FileRef>> FileRegistry::CreateAndRegister(FileKind kind) {
   const FileId id = AllocateId();
   CO_ASSIGN_OR_RETURN(auto file, co_await runtime_.file_system().OpenFile(MakePath(id, kind),
                                                                           OpenMode::kCreateNew));
-  if (!IsSectionFile(kind)) co_return Register(id, kind, std::move(file));
+  if (unlinks_new_files_)
+    CO_RETURN_IF_ERROR(co_await runtime_.file_system().Remove(MakePath(id, kind)));
+  // A CachedFile is reopened by its name.
+  if (!IsSectionFile(kind) || unlinks_new_files_) co_return Register(id, kind, std::move(file));
   auto cached =
       std::make_unique<CachedFile>(descriptors_, MakePath(id, kind), OpenMode::kExisting, 0);
   cached->Adopt(std::move(file));

@@ -106,6 +106,8 @@ class FileRegistry {
   void set_writes_salted_files(bool is_enabled) { writes_salted_files_ = is_enabled; }
   void set_salting_suspended(bool is_suspended) { is_salting_suspended_ = is_suspended; }
 
+  // From now on Create removes each name at once, so that the file ends with its descriptor.
+  void UnlinkNewFiles() { unlinks_new_files_ = true; }
   // Creates an empty file. Its name is durable after SyncDirectory.
   Task<Result<FileRef>> Create(FileKind kind);
   // Returns a log segment of `size` bytes under a new, durable name, with every block already
@@ -164,6 +166,7 @@ class FileRegistry {
   std::function<void(const Error&)> failure_handler_;
   FileId last_id_;
   bool writes_salted_files_ = false;
+  bool unlinks_new_files_ = false;
   bool is_salting_suspended_ = false;
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.

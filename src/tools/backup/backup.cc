@@ -72,7 +72,9 @@ class BackupRun {
         previous_parts_(std::exchange(manifest_.parts, {})),
         progress_(progress) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(uint32_t generation_count) {
+    BackupManifest previous = manifest_;
+    previous.parts = previous_parts_;
     manifest_.started_at = runtime_.GetUnixTime();
     CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
     CO_RETURN_IF_ERROR(
@@ -86,7 +88,12 @@ class BackupRun {
     CO_RETURN_IF_ERROR(co_await CheckNoNewLoss());
     // The download retries through a recovery.
     CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
+    if (generation_count > 0 && !previous.parts.empty()) {
+      CO_RETURN_IF_ERROR(co_await SaveGeneration(environment_, directory_, std::move(previous)));
+    }
     CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
+    CO_RETURN_IF_ERROR(co_await PruneGenerations(environment_, directory_, generation_count,
+                                                 manifest_.CountBytes()));
     co_return co_await RemoveObsoleteFiles();
   }
 
@@ -314,7 +321,7 @@ Task<Result<BackupManifest>> OpenBackupDirectory(Runtime& runtime, const std::st
   if (existing) co_return std::move(*existing);
   CO_ASSIGN_OR_RETURN(const auto entries, co_await runtime.file_system().ListDirectory(directory));
   for (const DirectoryEntry& entry : entries) {
-    if (entry.name.starts_with(kPartPrefix)) {
+    if (entry.name.starts_with(kPartPrefix) || entry.name.starts_with(kGenerationPrefix)) {
       co_return MakeError(ErrorCode::kAlreadyExists, "{} is no backup, but contains {:?}",
                           directory, entry.name);
     }
@@ -329,12 +336,12 @@ Task<Result<BackupManifest>> OpenBackupDirectory(Runtime& runtime, const std::st
 }  // namespace
 
 Task<Status> CreateBackup(const ClusterAccess& cluster, std::string directory,
-                          BackupProgress& progress) {
+                          BackupProgress& progress, uint32_t generation_count) {
   CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await cluster.fetch_layout());
   CO_ASSIGN_OR_RETURN(BackupManifest previous,
                       co_await OpenBackupDirectory(cluster.runtime, directory, layout));
   BackupRun run(cluster, std::move(directory), std::move(previous), progress);
-  co_return co_await run.Run();
+  co_return co_await run.Run(generation_count);
 }
 
 }  // namespace pinkv

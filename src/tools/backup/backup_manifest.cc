@@ -22,6 +22,12 @@ Result<CheckpointMetadata> BackupManifest::Part::DecodeMetadata(const KeyHasher&
   return std::move(parts.metadata);
 }
 
+uint64_t BackupManifest::CountBytes() const {
+  uint64_t byte_count = 0;
+  for (const Part& part : parts) byte_count += part.size_bytes;
+  return byte_count;
+}
+
 std::string FormatPartName(ShardId shard, size_t index) {
   return fmt::format("shard-{}.{}", shard, index);
 }

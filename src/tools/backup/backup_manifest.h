@@ -30,6 +30,8 @@ struct BackupManifest {
   std::string hash_seed;
   UnixMillis started_at = 0;
   std::vector<Part> parts;  // Empty until the first backup has finished.
+
+  uint64_t CountBytes() const;
 };
 
 std::string FormatPartName(ShardId shard, size_t index);

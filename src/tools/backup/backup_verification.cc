@@ -8,7 +8,7 @@ namespace pinkv {
 Task<Status> VerifyBackup(Runtime& runtime, std::string directory, BackupProgress& progress) {
   CO_ASSIGN_OR_RETURN(const BackupManifest manifest,
                       co_await ReadFinishedBackup(runtime, directory));
-  for (const BackupManifest::Part& part : manifest.parts) progress.bytes_total += part.size_bytes;
+  progress.bytes_total += manifest.CountBytes();
   BackupEnvironment environment{runtime};
   for (const BackupManifest::Part& stored : manifest.parts) {
     CO_ASSIGN_OR_RETURN(const auto part,

@@ -43,8 +43,7 @@ class RestoreRun {
                           options_.directory, options_.slots.ToString());
     }
     CO_ASSIGN_OR_RETURN(layout_, co_await cluster_.fetch_layout());
-    for (const BackupManifest::Part& part : manifest.parts)
-      progress_.bytes_total += part.size_bytes;
+    progress_.bytes_total += manifest.CountBytes();
     for (const BackupManifest::Part& stored : manifest.parts) {
       CO_ASSIGN_OR_RETURN(const auto part, co_await BackupPart::Open(
                                                environment_, options_.directory + "/" + stored.name,
@@ -63,10 +62,9 @@ class RestoreRun {
         salvaged_generations_ = state.generations;
       }
       const auto step = [&](ClusterLayout::Shard shard, SlotSet slots) -> Task<Result<SlotSet>> {
-        CO_ASSIGN_OR_RETURN(SlotSet skipped_slots, co_await FindMigratedSlots(stored, shard));
-        skipped_slots = skipped_slots & slots;
+        CO_ASSIGN_OR_RETURN(const SlotSet skipped_slots,
+                            co_await FindSkippedSlots(stored, shard, slots));
         if (!skipped_slots.empty()) {
-          report_.skipped_slots = report_.skipped_slots | skipped_slots;
           progress_.bytes_total -= CountBytes(SelectSlots(checkpoint.files, skipped_slots));
           co_return skipped_slots;
         }
@@ -80,21 +78,41 @@ class RestoreRun {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "a salvage replaces only the slots that have stayed in its shard");
     }
+    if (!report_.serving_slots.empty() && restored_slots_.empty()) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "none of the salvaged slots is lost");
+    }
     co_return {};
   }
 
   const RestoreReport& report() const { return report_; }
 
  private:
-  // A salvaged copy may be older than a migration out of its shard, and than one back into it.
-  Task<Result<SlotSet>> FindMigratedSlots(const BackupManifest::Part& stored,
-                                          const ClusterLayout::Shard& shard) {
+  bool ReplacesOnlyLostSlots() const {
+    return salvaged_generations_ && options_.replaces_keys && !options_.has_explicit_slots;
+  }
+
+  // Those of `slots` that may have later writes than a salvage, which it adds to the report. The
+  // salvaged copy may be older than a migration out of its shard, and than one back into it.
+  Task<Result<SlotSet>> FindSkippedSlots(const BackupManifest::Part& stored,
+                                         const ClusterLayout::Shard& shard, SlotSet slots) {
     if (!salvaged_generations_) co_return SlotSet();
-    if (shard.id != ParsePartName(stored.name)) co_return SlotSet::All();
     CO_ASSIGN_OR_RETURN(const LocalPeer peer, OpenLocalPeer(cluster_, layout_.cluster_id));
-    co_return co_await peer.network->Call<SlotSet>(
-        shard.voters.front(), PeerService::kMigration,
-        MigrationRequest(MigratedSlotsRequest{*salvaged_generations_}), kSilenceTimeout);
+    const auto fetch_slots = [&](MigrationRequest request) {
+      return peer.network->Call<SlotSet>(shard.voters.front(), PeerService::kMigration,
+                                         std::move(request), kSilenceTimeout);
+    };
+    SlotSet migrated_slots = SlotSet::All();
+    SlotSet replaceable_slots = SlotSet::All();
+    if (shard.id == ParsePartName(stored.name)) {
+      CO_ASSIGN_OR_RETURN(migrated_slots,
+                          co_await fetch_slots(MigratedSlotsRequest{*salvaged_generations_}));
+      if (ReplacesOnlyLostSlots()) {
+        CO_ASSIGN_OR_RETURN(replaceable_slots, co_await fetch_slots(LostSlotsRequest{}));
+      }
+    }
+    report_.skipped_slots = report_.skipped_slots | (slots & migrated_slots);
+    report_.serving_slots = report_.serving_slots | (slots - migrated_slots - replaceable_slots);
+    co_return slots&(migrated_slots | ~replaceable_slots);
   }
 
   Task<Result<SlotSet>> RestoreSlots(BackupPart& part, Checkpoint checkpoint,
@@ -132,6 +150,8 @@ class RestoreRun {
     // A cluster below format level 5 refuses a restore.
     scratch->context().files.set_writes_salted_files(true);
     scratch->context().is_format_level_5_enabled = true;
+    // They hold users' data, which must not outlast a process that is killed.
+    scratch->files().UnlinkNewFiles();
     CO_ASSIGN_OR_RETURN(CheckpointParts contents,
                         SplitCheckpoint(checkpoint, part.context().hasher));
     CO_ASSIGN_OR_RETURN(RehashedSnapshot rehashed,
@@ -161,8 +181,10 @@ class RestoreRun {
         const auto connection,
         co_await WithTimeout(runtime_, kSilenceTimeout,
                              peer.network->Connect(shard.voters.front(), PeerService::kMigration)));
-    connection->Send(MigrationRequest(PrepareRestoreRequest{
-        {peer.address, slots, options_.replaces_keys}, salvaged_generations_}));
+    connection->Send(
+        MigrationRequest(PrepareRestoreRequest{{peer.address, slots, options_.replaces_keys},
+                                               salvaged_generations_,
+                                               ReplacesOnlyLostSlots()}));
     const uint64_t previous_bytes = progress_.bytes_done;
     for (RestoreProgress reported; !reported.is_staged;) {
       CO_ASSIGN_OR_RETURN(reported, co_await WithTimeout(runtime_, kSilenceTimeout,

@@ -8,9 +8,11 @@ namespace pinkv {
 
 struct RestoreOptions {
   std::string directory;          // Only read.
-  std::string scratch_directory;  // Created, used for one run's value segments, and removed.
+  std::string scratch_directory;  // Created, used for one run's unlinked files, and removed.
   SlotSet slots = SlotSet::All();
   bool replaces_keys = false;  // Otherwise a slot with keys fails the restore with kAlreadyExists.
+  // Otherwise a salvage from the target cluster replaces only lost slots, which have no new writes.
+  bool has_explicit_slots = false;
 };
 
 struct RestoreReport {
@@ -18,6 +20,7 @@ struct RestoreReport {
   // These are not in `restored_slots`, and another restore must not simply repeat them.
   SlotSet unknown_slots;  // Their import may have committed, or may still commit.
   SlotSet skipped_slots;  // Of a salvaged shard, but they have migrated since.
+  SlotSet serving_slots;  // Of a salvaged shard, but they are not lost. See has_explicit_slots.
 };
 
 // Each slot is restored atomically, and at most once. `restored_slots` grows as they commit. Every

@@ -1,5 +1,7 @@
 #include "tools/cli/backup_commands.h"
 
+#include <fmt/chrono.h>
+
 #include "base/logging.h"
 #include "cluster/metadata/json.h"
 #include "tools/backup/backup.h"
@@ -42,11 +44,22 @@ Task<Status> CheckNodeVersions(ClusterClient& client) {
       reply.error());
 }
 
-std::string DescribeSkippedSlots(const SlotSet& slots) {
-  return fmt::format(
-      "Skipped slots {}: they have migrated since the salvaged state. To read their salvaged "
-      "keys, restore into another cluster.",
-      slots.ToString());
+// Each line starts with a line break.
+std::string DescribeSkippedSlots(const RestoreReport& report) {
+  std::string text;
+  if (!report.skipped_slots.empty()) {
+    text += fmt::format(
+        "\nSkipped slots {}: they have migrated since the salvaged state. To read their salvaged "
+        "keys, restore into another cluster.",
+        report.skipped_slots.ToString());
+  }
+  if (!report.serving_slots.empty()) {
+    text += fmt::format(
+        "\nSkipped slots {}: they are not lost, so clients may have written to them since the "
+        "salvaged state. To erase such writes, name the slots with --slots.",
+        report.serving_slots.ToString());
+  }
+  return text;
 }
 
 Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
@@ -57,9 +70,9 @@ Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
         "reachable. Check their keys before you restore them again.",
         report.unknown_slots.ToString());
   }
-  if (!report.skipped_slots.empty())
-    error.message += "\n" + DescribeSkippedSlots(report.skipped_slots);
-  if (const SlotSet slots = remaining_slots - report.unknown_slots - report.skipped_slots;
+  error.message += DescribeSkippedSlots(report);
+  if (const SlotSet slots =
+          remaining_slots - report.unknown_slots - report.skipped_slots - report.serving_slots;
       !slots.empty()) {
     error.message += fmt::format("\nNot restored: --slots {}", slots.ToString());
   }
@@ -117,15 +130,16 @@ Task<> RecordBackupTime(ClusterClient& client, MonotonicTime start_time) {
 
 }  // namespace
 
-Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory) {
+Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory,
+                       uint32_t generation_count) {
   CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
   CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
   CO_RETURN_IF_ERROR(co_await cluster.runtime.file_system().CreateDirectories(directory));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
   BackupProgress progress;
   const MonotonicTime start_time = cluster.runtime.Now();
-  CO_RETURN_IF_ERROR(co_await RunWithProgress(cluster.runtime, progress,
-                                              CreateBackup(cluster, directory, progress)));
+  CO_RETURN_IF_ERROR(co_await RunWithProgress(
+      cluster.runtime, progress, CreateBackup(cluster, directory, progress, generation_count)));
   co_await RecordBackupTime(client, start_time);
   PrintText(stdout,
             "The backup in {} is complete and verified: {}, of which {} bytes were copied.\n",
@@ -141,9 +155,27 @@ Task<Status> RunFlush(ClusterClient& client, PeerOptions peer) {
   co_return {};
 }
 
-Task<Status> RunBackupVerification(Runtime& runtime, std::string directory) {
+Task<Status> PrintGenerations(Runtime& runtime, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const BackupManifest current,
+                      co_await ReadFinishedBackup(runtime, directory));
+  CO_ASSIGN_OR_RETURN(const auto generations, co_await ListGenerations(runtime, directory));
+  const auto print_line = [](std::string_view name, UnixMillis started_at, uint64_t size_bytes) {
+    PrintText(stdout, "{}: started at {:%FT%TZ}, {}\n", name, fmt::gmtime(started_at / 1000),
+              FormatSize(size_bytes));
+  };
+  for (const BackupGeneration& generation : generations) {
+    print_line(fmt::format("generation {}", generation.number), generation.started_at,
+               generation.size_bytes);
+  }
+  print_line("current", current.started_at, current.CountBytes());
+  co_return {};
+}
+
+Task<Status> RunBackupVerification(Runtime& runtime, std::string directory,
+                                   std::optional<uint32_t> generation) {
   CO_ASSIGN_OR_RETURN(directory, ResolvePath(directory));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(directory, 0s));
+  if (generation) directory = GetGenerationDirectory(directory, *generation);
   BackupProgress progress;
   CO_RETURN_IF_ERROR(
       co_await RunWithProgress(runtime, progress, VerifyBackup(runtime, directory, progress)));
@@ -152,13 +184,15 @@ Task<Status> RunBackupVerification(Runtime& runtime, std::string directory) {
   co_return {};
 }
 
-Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options) {
+Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options,
+                        std::optional<uint32_t> generation) {
   CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, MakeClusterAccess(client, peer));
   CO_ASSIGN_OR_RETURN(options.directory, ResolvePath(options.directory));
   CO_ASSIGN_OR_RETURN(options.scratch_directory,
                       ResolvePath(fmt::format("{}/pinkv-restore-{:016x}", options.scratch_directory,
                                               cluster.runtime.GetRandom())));
   CO_ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.directory, 0s));
+  if (generation) options.directory = GetGenerationDirectory(options.directory, *generation);
   CO_RETURN_IF_ERROR(co_await CheckNodeVersions(client));
   BackupProgress progress;
   SlotSet restored_slots;
@@ -170,8 +204,9 @@ Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions 
     co_return std::unexpected(
         DescribeRestoreFailure(status.error(), options.slots - restored_slots, report));
   }
-  if (!report.skipped_slots.empty())
-    PrintText(stdout, "{}\n", DescribeSkippedSlots(report.skipped_slots));
+  if (const std::string text = DescribeSkippedSlots(report); !text.empty()) {
+    PrintText(stdout, "{}\n", text.substr(1));
+  }
   if (!report.lost_slots.empty()) {
     PrintText(stdout,
               "Slots {0} lack keys that the backup cannot name, so their requests fail. Restore "

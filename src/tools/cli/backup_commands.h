@@ -1,6 +1,7 @@
 // `pinkv backup`, `restore`, `accept-loss` and `flush`. They show progress on standard error.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "tools/backup/restore.h"
@@ -15,11 +16,16 @@ struct PeerOptions {
   std::string host = "127.0.0.1";
 };
 
-Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory);
 Task<Status> RunFlush(ClusterClient& client, PeerOptions peer);
-Task<Status> RunBackupVerification(Runtime& runtime, std::string directory);
+Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory,
+                       uint32_t generation_count);
+// With a `generation`, these two read that earlier backup of the directory.
+Task<Status> RunBackupVerification(Runtime& runtime, std::string directory,
+                                   std::optional<uint32_t> generation);
 // Works in a new subdirectory of options.scratch_directory.
-Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options);
+Task<Status> RunRestore(ClusterClient& client, PeerOptions peer, RestoreOptions options,
+                        std::optional<uint32_t> generation);
+Task<Status> PrintGenerations(Runtime& runtime, std::string directory);
 Task<Status> RunLossAcceptance(ClusterClient& client, std::string slots);
 
 }  // namespace pinkv

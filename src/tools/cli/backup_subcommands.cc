@@ -1,4 +1,5 @@
 #include "node/admin/operation_requests.h"
+#include "tools/backup/backup_generations.h"
 #include "tools/cli/backup_commands.h"
 #include "tools/cli/subcommands.h"
 
@@ -8,6 +9,8 @@ namespace {
 struct BackupArguments {
   std::string directory;
   std::string slots;
+  std::optional<uint32_t> generation_count;
+  std::optional<uint32_t> generation;
   PeerOptions peer_options;
   RestoreOptions restore_options{.scratch_directory = "/var/tmp"};
 };
@@ -43,13 +46,16 @@ PeerOptions AddAdminCredentials(PeerOptions options, const ClientCredentialFlags
 void DefineBackupCommand(CommandRegistry& registry, BackupArguments& arguments) {
   CLI::App& backup = registry.AddAdminCommand(
       "backup", "Copy all data into a directory, or update it", [&](ClusterClient& client) {
-        return RunBackup(client,
-                         AddAdminCredentials(arguments.peer_options, registry.credential_flags()),
-                         arguments.directory);
+        return RunBackup(
+            client, AddAdminCredentials(arguments.peer_options, registry.credential_flags()),
+            arguments.directory, arguments.generation_count.value_or(kDefaultGenerationCount));
       });
   backup.add_option("--output-dir", arguments.directory, "Directory of the backup")
       ->type_name("DIR")
       ->required();
+  AddCountOption(
+      backup, "--keep-generations", arguments.generation_count, 0, 1000,
+      fmt::format("Earlier backups to keep as hard links (default: {})", kDefaultGenerationCount));
   AddPeerOptions(backup, arguments.peer_options);
 }
 
@@ -66,11 +72,12 @@ void DefineFlushCommand(CommandRegistry& registry, BackupArguments& arguments) {
 void DefineRestoreCommand(CommandRegistry& registry, BackupArguments& arguments) {
   CLI::App& restore = registry.AddAdminCommand(
       "restore", "Load a backup into the cluster", [&](ClusterClient& client) {
+        arguments.restore_options.has_explicit_slots = !arguments.slots.empty();
         if (!arguments.slots.empty())
           arguments.restore_options.slots = ParseSlots(arguments.slots).value();
         return RunRestore(client,
                           AddAdminCredentials(arguments.peer_options, registry.credential_flags()),
-                          arguments.restore_options);
+                          arguments.restore_options, arguments.generation);
       });
   restore.add_option("--input-dir", arguments.restore_options.directory, "Directory of the backup")
       ->required()
@@ -87,11 +94,24 @@ void DefineRestoreCommand(CommandRegistry& registry, BackupArguments& arguments)
       [&] {
         registry.SetAction(restore, [&] {
           return RunOnEventLoop([&](Runtime& runtime) {
-            return RunBackupVerification(runtime, arguments.restore_options.directory);
+            return RunBackupVerification(runtime, arguments.restore_options.directory,
+                                         arguments.generation);
           });
         });
       },
       "Only check the files of the backup");
+  AddCountOption(restore, "--generation", arguments.generation, 1, UINT32_MAX,
+                 "An earlier backup of the directory (default: the current one)");
+  restore.add_flag_callback(
+      "--list-generations",
+      [&] {
+        registry.SetAction(restore, [&] {
+          return RunOnEventLoop([&](Runtime& runtime) {
+            return PrintGenerations(runtime, arguments.restore_options.directory);
+          });
+        });
+      },
+      "Only list the backups of the directory");
   AddPeerOptions(restore, arguments.peer_options);
 }
 

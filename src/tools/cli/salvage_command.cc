@@ -56,6 +56,12 @@ void PrintReport(const SalvageReport& report, ShardId shard, const std::string& 
               slots.ToString(),
               other_shard == shard ? "another shard" : fmt::format("shard {}", other_shard));
   }
+  if (!report.guessed_slots.empty()) {
+    PrintText(stdout,
+              "guesses: {}/{} is a second backup of slots {}, with the possibly outdated or "
+              "incomplete data in place of the errors\n",
+              directory, kGuessDirectoryName, report.guessed_slots.ToString());
+  }
   PrintText(stdout,
             "Salvaged {} keys of shard {} (slots {}) at log address {} of epoch {} into {}. {}\n",
             report.key_count, shard, report.slots.ToString(), report.end.address, report.end.epoch,
@@ -93,7 +99,11 @@ Task<Status> RunSalvage(Runtime& runtime, SalvageArguments arguments) {
       const SalvageReport report,
       co_await SalvageIntoBackup({runtime, scheduler, cluster, shard, paths}, output_directory));
   PrintReport(report, shard, output_directory);
-  co_return {};
+  if (report.losses.empty()) co_return {};
+  co_return MakeError(ErrorCode::kDataLoss,
+                      "data loss: the backup in {} is complete and can be restored, but the keys "
+                      "and slots of the `loss:` lines then answer with an error",
+                      output_directory);
 }
 
 }  // namespace pinkv

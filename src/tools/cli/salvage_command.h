@@ -15,7 +15,8 @@ struct SalvageArguments {
   std::string data_directory;
 };
 
-// Prints what was unreadable and what is lost.
+// Prints what was unreadable and what is lost. After a loss it fails with kDataLoss, although the
+// backup is complete.
 Task<Status> RunSalvage(Runtime& runtime, SalvageArguments arguments);
 
 }  // namespace pinkv

@@ -47,6 +47,7 @@ Task<Status> MergedLog::Load(std::span<const SourceCopy> sources, SalvageReport&
       report.losses.push_back(
           fmt::format("the writes at log addresses {} to {} are lost; their keys are unknown", end,
                       batch.address));
+      last_gap_end_ = batch.address;
     }
     CO_RETURN_IF_ERROR(AddBatch(batch, is_after_cut));
     co_await sources.front().registry->runtime().Yield();
@@ -140,6 +141,7 @@ SlotHistory MergedLog::GetHistory(const SourceCopy& source, SlotId slot) const {
     history.records = history.records.subspan(find_index(start));
   }
   if (!is_base_known) history.gap_index = find_index(contiguous_from_);
+  if (start < last_gap_end_) history.gap_index = find_index(last_gap_end_);
   return history;
 }
 

@@ -21,7 +21,7 @@ struct SlotHistory {
   SlotId slot;
   std::vector<const SourceFile*> files;  // Oldest first.
   std::span<const LoggedRecord> records;
-  // Changes that a newer copy knows may be missing before this element of `records`.
+  // Changes may be missing before this element of `records`.
   std::optional<size_t> gap_index;
 };
 
@@ -53,6 +53,7 @@ class MergedLog {
   // The log is contiguous from here to the newest checkpoint's cut.
   LogAddress contiguous_from_;
   std::set<uint64_t> boundary_checksums_;
+  LogAddress last_gap_end_;  // Of the gaps after that cut.
 };
 
 }  // namespace pinkv::salvage

@@ -25,13 +25,22 @@ class SalvageRun {
   SalvageReport& report() { return report_; }
   const KeyHasher& hasher() const { return hasher_; }
 
-  // The files of the result are durable in `directory`, which holds no others.
-  Task<Result<CheckpointParts>> Run(std::string directory) {
+  // Reads the manifests and the logs.
+  Task<Status> Open() {
     CO_RETURN_IF_ERROR(co_await OpenSources());
     CO_RETURN_IF_ERROR(co_await log_.Load(sources_, report_));
-    CO_RETURN_IF_ERROR(ReportSlots());
+    report_.end = log_.metadata().cut.position;
+    co_return ReportSlots();
+  }
+
+  // Merges `slots` into `directory`, which holds no other files, and adds to `report`. The files of
+  // the result are durable.
+  Task<Result<CheckpointParts>> Write(std::string directory, SlotSet slots,
+                                      salvage::GuessPolicy guess_policy, bool uses_format_level_5,
+                                      SalvageReport& report) {
     CO_ASSIGN_OR_RETURN(const auto files,
                         co_await FileRegistry::Open(input_.runtime, input_.scheduler, directory));
+    files->set_writes_salted_files(true);
     files->StartCollecting();
     StorageContext output{.runtime = input_.runtime,
                           .scheduler = input_.scheduler,
@@ -42,14 +51,36 @@ class SalvageRun {
                             failure_ = error;
                             failed_.NotifyAll();
                           }};
-    CO_ASSIGN_OR_RETURN(CheckpointParts parts,
-                        co_await Race(input_.runtime, MergeSlots(output), WaitForFailure()));
-    CO_RETURN_IF_ERROR(report_.status);
+    output.is_format_level_5_enabled = uses_format_level_5;
+    CO_ASSIGN_OR_RETURN(
+        CheckpointParts parts,
+        co_await Race(input_.runtime, MergeSlots(output, std::move(slots), guess_policy, report),
+                      WaitForFailure()));
+    CO_RETURN_IF_ERROR(report.status);
     co_await files->WaitForUnreferencedFiles();
     files->StopCollecting();
     CO_RETURN_IF_ERROR(co_await files->SyncDirectory());
-    report_.end = parts.metadata.cut.position;
+    parts.metadata.SetLostSlots(report.lost_slots);
     co_return parts;
+  }
+
+  // The same as a backup in `directory`.
+  Task<Status> WriteBackup(std::string directory, SlotSet slots, salvage::GuessPolicy guess_policy,
+                           SalvageReport& report) {
+    BackupManifest::Part part{.name = FormatPartName(input_.shard, 0), .slots = slots};
+    // A restore requires that level.
+    CO_ASSIGN_OR_RETURN(CheckpointParts parts,
+                        co_await Write(directory + "/" + part.name, std::move(slots), guess_policy,
+                                       /*uses_format_level_5=*/true, report));
+    const Checkpoint checkpoint = AssembleCheckpoint(std::move(parts), hasher_);
+    part.checkpoint = DescribeCheckpoint(checkpoint);
+    for (const FileSetEntry& entry : checkpoint.files) part.size_bytes += CountLiveBytes(entry);
+    const BackupManifest manifest{.backup_id = input_.runtime.GetRandom(),
+                                  .cluster_id = input_.cluster.cluster_id,
+                                  .hash_seed = input_.cluster.hash_seed,
+                                  .started_at = input_.runtime.GetUnixTime(),
+                                  .parts = {std::move(part)}};
+    co_return co_await WriteBackupManifest(input_.runtime, std::move(directory), manifest);
   }
 
  private:
@@ -87,18 +118,24 @@ class SalvageRun {
     for (const SalvagedHandoff& handoff : report_.handoffs) {
       report_.slots = report_.slots | handoff.slots;
     }
+    report_.lost_slots = log_.metadata().GetLostSlots() & report_.slots;
+    if (!report_.lost_slots.empty()) {
+      report_.losses.push_back(fmt::format("the shard had already lost keys of slots {}",
+                                           report_.lost_slots.ToString()));
+    }
     return {};
   }
 
-  // Slots that the shard does not own may belong to an import whose handoff is decided.
-  Task<Result<CheckpointParts>> MergeSlots(StorageContext& output) {
+  Task<Result<CheckpointParts>> MergeSlots(StorageContext& output, SlotSet slots,
+                                           salvage::GuessPolicy guess_policy,
+                                           SalvageReport& report) {
     CO_ASSIGN_OR_RETURN(const auto ranges,
                         co_await RangeIndex::Open(output, {}, [](CollectionKey) { return true; }));
     ranges->SetMemoryBudget(kRangeMemoryBytes);
     const size_t complete_count = std::ranges::count_if(sources_, &SourceCopy::has_checkpoint);
-    salvage::SlotMerger merger(std::span(sources_).first(complete_count), log_, output, *ranges,
-                               report_);
-    for (SlotId slot; slot.value < kSlotCount; ++slot.value) {
+    salvage::SlotMerger merger(std::span(sources_).first(complete_count), log_, guess_policy,
+                               output, *ranges, report);
+    for (const SlotId slot : slots.ToVector()) {
       CO_RETURN_IF_ERROR(co_await merger.MergeSlot(slot));
       co_await input_.runtime.Yield();
     }
@@ -133,28 +170,38 @@ Task<Result<SalvageReport>> SalvageIntoBackup(SalvageInput input, std::string di
     co_return MakeError(ErrorCode::kAlreadyExists, "the output directory {} is not empty",
                         directory);
   }
-  BackupManifest::Part part{.name = fmt::format("shard-{}.0", input.shard)};
   SalvageRun run(input);
-  CO_ASSIGN_OR_RETURN(CheckpointParts parts, co_await run.Run(directory + "/" + part.name));
-  part.slots = run.report().slots;
-  Checkpoint checkpoint = AssembleCheckpoint(std::move(parts), run.hasher());
-  checkpoint.files = SelectSlots(checkpoint.files, part.slots);
-  part.checkpoint = DescribeCheckpoint(checkpoint);
-  for (const FileSetEntry& entry : checkpoint.files) part.size_bytes += CountLiveBytes(entry);
-  const BackupManifest manifest{.backup_id = runtime.GetRandom(),
-                                .cluster_id = input.cluster.cluster_id,
-                                .hash_seed = input.cluster.hash_seed,
-                                .started_at = runtime.GetUnixTime(),
-                                .parts = {std::move(part)}};
-  CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime, directory, manifest));
-  co_return std::move(run.report());
+  CO_RETURN_IF_ERROR(co_await run.Open());
+  SalvageReport& report = run.report();
+  // Only the first pass counts for the result.
+  SalvageReport guess_report = report;
+  CO_RETURN_IF_ERROR(co_await run.WriteBackup(directory, report.slots,
+                                              salvage::GuessPolicy::kWriteLossMarker, report));
+  if (!report.guessed_slots.empty()) {
+    CO_RETURN_IF_ERROR(co_await run.WriteBackup(
+        fmt::format("{}/{}", directory, kGuessDirectoryName), report.guessed_slots,
+        salvage::GuessPolicy::kWriteGuess, guess_report));
+  }
+  co_return std::move(report);
 }
 
-Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string directory,
-                                            Epoch epoch) {
+Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string directory, Epoch epoch,
+                                            OtherClosedCopies other_copies) {
   Runtime& runtime = input.runtime;
   SalvageRun run(input);
-  CO_ASSIGN_OR_RETURN(CheckpointParts parts, co_await run.Run(directory));
+  CO_RETURN_IF_ERROR(co_await run.Open());
+  SalvageReport& report = run.report();
+  // Slots that the shard does not own may belong to an import whose handoff is decided.
+  CO_ASSIGN_OR_RETURN(
+      CheckpointParts parts,
+      co_await run.Write(directory, SlotSet::All(), salvage::GuessPolicy::kWriteLossMarker,
+                         input.cluster.min_format_level >= kVersion05FormatLevel, report));
+  if (other_copies != OtherClosedCopies::kNone) {
+    report.lost_slots =
+        report.lost_slots |
+        (other_copies == OtherClosedCopies::kLater ? report.slots : report.damaged_slots);
+    parts.metadata.SetLostSlots(report.lost_slots);
+  }
   const LogAddress end = parts.metadata.cut.position.address;
   parts.metadata.cut = {.position = {.address = end}};
   AdvanceOrigin(parts.metadata.cut, {epoch, end + kBatchHeaderBytes, runtime.GetRandom()});
@@ -162,9 +209,9 @@ Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string dire
       .state = StoreState::kComplete,
       .log_id = runtime.GetRandom(),
       .checkpoint = DescribeCheckpoint(AssembleCheckpoint(std::move(parts), run.hasher()))};
-  StateFile file(runtime, std::move(directory), kManifestName, kManifestFormatVersion);
+  StateFile file(runtime, std::move(directory), kManifestName, kSaltedManifestFormatVersion);
   CO_RETURN_IF_ERROR(co_await file.Write(Encode(manifest)));
-  co_return std::move(run.report());
+  co_return std::move(report);
 }
 
 Task<Result<ReadableEnd>> FindReadableEnd(Runtime& runtime, BackgroundScheduler& scheduler,

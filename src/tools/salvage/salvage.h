@@ -19,13 +19,22 @@ struct SalvageInput {
   std::vector<std::string> copy_paths;
 };
 
-// Both fail if no copy has a readable manifest with a checkpoint.
+// The subdirectory of a salvage with its second backup.
+inline constexpr std::string_view kGuessDirectoryName = "guesses";
 
-// Writes a backup of the shard's slots into `directory`, which must be empty or absent.
+// Both fail if no copy has a readable manifest with a checkpoint. In the result, each key has its
+// state at report.end or a loss marker, or its slot is lost.
+
+// Writes a backup of the shard's slots into `directory`, which must be empty or absent. If the
+// report has guessed slots, it writes a second backup of those, with the guesses in place of their
+// markers.
 Task<Result<SalvageReport>> SalvageIntoBackup(SalvageInput input, std::string directory);
 // Writes a complete copy, without an identity, into the new `directory`. Its log begins in
-// `epoch`, which no log contains, so no other copy can continue from it.
-Task<Result<SalvageReport>> SalvageIntoCopy(SalvageInput input, std::string directory, Epoch epoch);
+// `epoch`, which no log contains, so no other copy can continue from it. The slots for which a
+// salvage of `other_copies` may have more are lost, because restoring that erases their writes.
+Task<Result<SalvageReport>> SalvageIntoCopy(
+    SalvageInput input, std::string directory, Epoch epoch,
+    OtherClosedCopies other_copies = OtherClosedCopies::kNone);
 
 struct ReadableEnd {
   LogPosition position;

@@ -21,8 +21,11 @@ struct SalvageReport {
   LogPosition end;  // The result is the shard's state at this position.
   SlotSet owned_slots;
   std::vector<SalvagedHandoff> handoffs;
-  SlotSet slots;  // Those of `owned_slots` and `handoffs`. The members below cover these.
-  uint64_t key_count = 0;
+  SlotSet slots;           // Those of `owned_slots` and `handoffs`. The members below cover these.
+  uint64_t key_count = 0;  // Without the loss markers.
+  SlotSet lost_slots;      // They may lack keys. See docs/lost-slots.md.
+  SlotSet damaged_slots;   // They have loss markers.
+  SlotSet guessed_slots;   // Some of their markers stand for data that is readable, but unproven.
   // The damage that was met. Another copy may have made up for it.
   std::set<std::string> read_errors;
   bool has_io_error = false;  // Unlike a wrong checksum, it may be transient.

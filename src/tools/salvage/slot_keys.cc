@@ -60,31 +60,36 @@ Task<uint32_t> InferSalt(Executor& executor, std::string_view bytes, uint32_t lo
   co_return std::ranges::max_element(record_counts, {}, get_count)->first;
 }
 
-// Whether the index of `slot` in an unsalted file has a valid checksum, but is in a wrong chunk and
-// contradicts the index copy or the file's tag.
-Task<bool> IsIndexOutdated(StorageContext& context, const FileSetEntry& entry, SlotId slot) {
+enum class IndexProof { kCurrent, kUnproven, kOutdated };
+
+// For a readable index of `slot`. In a wrong chunk of an unsalted file it may be that of a lost
+// write, which only the index copy or the file's tag can tell.
+Task<IndexProof> ProveIndex(StorageContext& context, const FileSetEntry& entry, SlotId slot) {
   const SectionFile& file = *entry.file;
   const SectionRange sections = file.sections().SelectSlots({slot, slot});
   const Section section = *sections.first;
+  if (file.salt() != 0 ||
+      co_await file.ReadVerified({section.offset + section.tag, section.offset + section.size})) {
+    co_return IndexProof::kCurrent;
+  }
   ValueSegmentReader reader(context, entry.file, ValueSegmentReader::Access::kUnverified,
                             std::nullopt);
-  if (std::vector<IndexEntry> entries;
-      file.salt() != 0 ||
-      co_await file.ReadVerified({section.offset + section.tag, section.offset + section.size}) ||
-      !co_await reader.ReadIndex(section, entries)) {
-    co_return false;
+  if (std::vector<IndexEntry> entries; !co_await reader.ReadIndex(section, entries)) {
+    co_return IndexProof::kUnproven;
   }
   if (file.index_copy_offset()) {
     const Result<std::string> copied = co_await reader.ReadIndexCopy(sections);
     const Result<std::string> stored = co_await reader.ReadSectionIndexes(sections);
-    co_return copied && stored && *copied != *stored;
+    if (!copied || !stored) co_return IndexProof::kUnproven;
+    co_return *copied == *stored ? IndexProof::kCurrent : IndexProof::kOutdated;
   }
   const Result<std::string> indexes =
       co_await reader.ReadSectionIndexes({file.sections().begin(), file.sections().end()});
-  if (!indexes) co_return false;
+  if (!indexes) co_return IndexProof::kUnproven;
   file.set_index_checksum(ComputeShortChecksum(*indexes));
   const uint64_t tag = MakeIndexTag(file);
-  co_return tag >> 32 == entry.tag >> 32 && tag != entry.tag;
+  if (tag >> 32 != entry.tag >> 32) co_return IndexProof::kUnproven;
+  co_return tag == entry.tag ? IndexProof::kCurrent : IndexProof::kOutdated;
 }
 
 IndexEntry DescribePut(const KeyHasher& hasher, const PutRecord& record) {
@@ -156,14 +161,12 @@ Task<std::optional<PutRecord>> KeyReader::ReadPut(const KeyVersion& version, Chu
 Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
   const SectionFile* content = file.entry.file.get();
   std::vector<IndexEntry> entries;
-  bool has_index = false;
+  IndexProof proof = IndexProof::kUnproven;
   if (file.has_directory) {
     auto index = co_await ReadIndex(file.entry.file, slot);
-    if (index && co_await IsIndexOutdated(context_, file.entry, slot)) {
-      index = MakeIndexError(*content, slot);
-    }
-    has_index = index.has_value();
-    if (has_index) {
+    if (index) proof = co_await ProveIndex(context_, file.entry, slot);
+    if (proof == IndexProof::kOutdated) index = MakeIndexError(*content, slot);
+    if (index) {
       entries = std::move(*index);
     } else {
       report_.AddReadError(index.error());
@@ -178,7 +181,7 @@ Task<> KeyReader::LoadFile(const SourceFile& file, SlotId slot) {
     if (auto node = scanned_files_[&file].extract(slot)) entries = std::move(node.mapped());
   }
   for (const IndexEntry& entry : entries) ApplyVersion({.entry = entry, .file = &file.entry.file});
-  if (!has_index) MarkEarlierVersionsUncertain();
+  if (proof != IndexProof::kCurrent) MarkEarlierVersionsUncertain();
 }
 
 Task<Result<std::vector<IndexEntry>>> KeyReader::ReadIndex(const SectionFileRef& file,

@@ -102,7 +102,8 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
   size_t layer = 0;
   for (const range::RunRef& run : runs_) {
     ++layer;
-    if (!run || (policy == ChunkPolicy::kRequireIntact && unverified_runs_.contains(run.get()))) {
+    if (!run ||
+        (policy != ChunkPolicy::kAcceptVisibleDamage && unverified_runs_.contains(run.get()))) {
       AddGap(members, interval, layer);
     } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
       co_await ReadBlocks(slice, interval, layer, policy, candidates, members);
@@ -159,7 +160,7 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
     std::string rebuilt;
     if (!block) {
       if (block.error().code != ErrorCode::kUnavailable) report_.AddReadError(block.error());
-      if (policy == ChunkPolicy::kAcceptVisibleDamage) {
+      if (policy != ChunkPolicy::kRequireIntact) {
         rebuilt = co_await ReadDamagedBlock(position, covered, candidates, members);
       }
       if (rebuilt.empty()) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "storage/keys/segment_set.h"
+#include "storage/log/record.h"
+#include "tools/salvage/member_selection.h"
 
 namespace pinkv::salvage {
 namespace {
@@ -21,62 +23,50 @@ FieldInterval MakeInterval(uint64_t index, uint64_t count) {
   return interval;
 }
 
-// Whether every key is outside the gaps of some source. An intersection of gaps begins with one.
-bool AreGapsCovered(std::span<const MemberVersions> sources) {
-  return std::ranges::all_of(sources, [&](const MemberVersions& source) {
-    return std::ranges::all_of(source.gaps, [&](const MemberVersions::Gap& gap) {
-      return std::ranges::any_of(sources, [&](const MemberVersions& other) {
-        return other.IsFinal(gap.interval.begin, 0);
-      });
-    });
+std::string EncodePut(const PutRecord& record) {
+  std::string encoded;
+  AppendRecord(encoded, record);
+  return encoded;
+}
+
+PutRecord DecodePut(std::string_view encoded) {
+  ByteReader reader(encoded);
+  return std::get<PutRecord>(ReadRecord(reader));
+}
+
+bool HasUnsaltedRun(std::span<const SourceFile> files) {
+  return std::ranges::any_of(files, [](const SourceFile& file) {
+    return file.has_directory && file.may_hold_ranges && file.entry.file->salt() == 0;
   });
 }
-
-// Null if the member does not exist. Without a final version, it takes the first one from
-// sources[fallback_index] on.
-const std::string* SelectValue(std::span<const MemberVersions> sources, size_t fallback_index,
-                               std::string_view key, bool& is_final) {
-  const MemberVersions::Version* selected = nullptr;
-  for (const MemberVersions& source : sources) {
-    const auto entry = source.versions.find(key);
-    const auto* version = entry == source.versions.end() ? nullptr : &entry->second;
-    is_final = source.IsFinal(key, version != nullptr ? version->layer : 0);
-    if (is_final || (selected == nullptr && &source >= &sources[fallback_index]))
-      selected = version;
-    if (is_final) break;
-  }
-  return selected != nullptr && selected->value ? &*selected->value : nullptr;
-}
-
-MemberCandidates CollectCandidates(std::span<const MemberVersions> sources, size_t excluded_index) {
-  MemberCandidates candidates;
-  for (const MemberVersions& source : sources) {
-    if (&source == &sources[excluded_index]) continue;
-    for (const auto& [key, value] : source.unverified_versions) candidates.AddVersion(key, value);
-    for (const auto& [key, version] : source.versions) candidates.AddVersion(key, version.value);
-  }
-  return candidates;
-}
-
-std::string DescribeKey(std::string_view key) { return fmt::format("key {:?}", key); }
 
 }  // namespace
 
 SlotMerger::SlotMerger(std::span<const SourceCopy> sources, const MergedLog& log,
-                       StorageContext& output, RangeIndex& ranges, SalvageReport& report)
-    : log_(log), output_(output), ranges_(ranges), report_(report), sorter_(output) {
+                       GuessPolicy guess_policy, StorageContext& output, RangeIndex& ranges,
+                       SalvageReport& report)
+    : log_(log),
+      writes_guesses_(guess_policy == GuessPolicy::kWriteGuess),
+      output_(output),
+      ranges_(ranges),
+      report_(report),
+      sorter_(output) {
   for (const SourceCopy& copy : sources) {
     sources_.push_back({.copy = copy,
                         .keys = KeyReader(output, report),
                         .members = MemberReader(output.runtime, report)});
+    has_unsalted_runs_ |= HasUnsaltedRun(copy.files);
+    for (const auto& [id, files] : copy.imports) has_unsalted_runs_ |= HasUnsaltedRun(files);
   }
 }
 
 Task<Status> SlotMerger::MergeSlot(SlotId slot) {
   slot_ = slot;
-  collection_keys_.clear();
+  written_collections_.clear();
+  has_marker_ = has_guess_ = false;
   size_t key_count = 0;
-  for (size_t index = 0; index < sources_.size(); ++index) {
+  bool has_whole_index = false;
+  for (size_t index = 0; index < sources_.size() && !has_whole_index; ++index) {
     const KeyReader& keys = *co_await LoadKeys(index);
     for (const KeyDigest& digest : keys.ListKeys()) {
       const bool is_merged =
@@ -85,18 +75,22 @@ Task<Status> SlotMerger::MergeSlot(SlotId slot) {
       if (!is_merged) CO_RETURN_IF_ERROR(co_await MergeKey(digest));
       if (++key_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
     }
-    if (keys.IsFinal(nullptr)) co_return {};
+    has_whole_index = keys.IsFinal(nullptr);
   }
-  uncertain_slots_ = uncertain_slots_ | SlotSet(slot, slot);
+  if (!report_.slots.Contains(slot)) co_return {};
+  if (!has_whole_index) uncertain_slots_ = uncertain_slots_ | SlotSet(slot);
+  if (has_marker_) report_.damaged_slots = report_.damaged_slots | SlotSet(slot);
+  if (has_guess_) report_.guessed_slots = report_.guessed_slots | SlotSet(slot);
   co_return {};
 }
 
 Task<Result<FileSet>> SlotMerger::Finish() {
-  if (const SlotSet slots = uncertain_slots_ & report_.slots; !slots.empty()) {
+  if (!uncertain_slots_.empty()) {
     report_.losses.push_back(
         fmt::format("no copy has the whole index of slots {}: their keys may be missing, outdated "
                     "or already deleted",
-                    slots.ToString()));
+                    uncertain_slots_.ToString()));
+    report_.lost_slots = report_.lost_slots | uncertain_slots_;
   }
   CO_RETURN_IF_ERROR(co_await sorter_.WriteSegment(1));
   co_return sorter_.TakeFiles();
@@ -118,125 +112,215 @@ Task<MemberReader*> SlotMerger::LoadMembers(size_t source_index) {
   co_return &source.members;
 }
 
-Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
-  std::optional<std::string> name;
-  bool is_final_record_damaged = false;
-  bool has_damaged_record = false;
-  for (const auto& [requires_final, policy] :
-       {std::pair(true, ChunkPolicy::kRequireIntact),
-        std::pair(true, ChunkPolicy::kAcceptVisibleDamage),
-        std::pair(false, ChunkPolicy::kAcceptVisibleDamage)}) {
+Task<bool> SlotMerger::ReadFinalVersion(KeyDigest digest, KeyState& key) {
+  // The records from wrong chunks of unsalted files.
+  std::vector<std::pair<const SourceCopy*, std::string>> unproven_records;
+  for (const ChunkPolicy policy : {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptSalted,
+                                   ChunkPolicy::kAcceptVisibleDamage}) {
     for (size_t index = 0; index < sources_.size(); ++index) {
       KeyReader& keys = *co_await LoadKeys(index);
       const KeyVersion* version = keys.Find(digest);
-      if (keys.IsFinal(version) != requires_final) continue;
-      if (version == nullptr || version->entry.kind == IndexEntryKind::kTombstone) {
-        if (requires_final || (version != nullptr && !has_damaged_record)) co_return {};
-        continue;
+      if (!keys.IsFinal(version)) continue;
+      if (version == nullptr || version->entry.kind == IndexEntryKind::kTombstone) co_return true;
+      if (!key.entry) key.entry = version->entry;
+      key.is_entry_final = true;
+      const std::optional<PutRecord> record = co_await keys.ReadPut(*version, policy, key.name);
+      if (!record) continue;
+      std::string encoded = EncodePut(*record);
+      const SourceCopy& copy = sources_[index].copy;
+      key.is_record_proven = policy != ChunkPolicy::kAcceptVisibleDamage ||
+                             std::ranges::any_of(unproven_records, [&](const auto& other) {
+                               return other.first->IsIndependentOf(copy) && other.second == encoded;
+                             });
+      if (key.is_record_proven) {
+        key.encoded_record = std::move(encoded);
+        co_return true;
       }
-      const std::optional<PutRecord> record = co_await keys.ReadPut(*version, policy, name);
-      if (!record) {
-        has_damaged_record = true;
-        is_final_record_damaged |= requires_final;
-        continue;
-      }
-      if (is_final_record_damaged && !requires_final) {
-        ReportLoss(DescribeKey(record->key), "may have an earlier value");
-      }
-      co_return co_await WriteKey(*record, requires_final ? 0 : index);
+      if (key.encoded_record.empty()) key.encoded_record = encoded;
+      unproven_records.emplace_back(&copy, std::move(encoded));
     }
   }
-  if (has_damaged_record) ReportLoss(name ? DescribeKey(*name) : "an unknown key", "is lost");
-  co_return {};
+  co_return key.is_entry_final;
 }
 
-Task<Status> SlotMerger::WriteKey(PutRecord record, size_t first_source_index) {
-  const KeyInfo info{record.type, record.expiry, record.collection};
-  if (info.IsTemporaryKey()) co_return {};
-  if (record.collection != CollectionId{}) {
-    // Different sources may show the names before and after a rename.
-    if (const auto owner = collection_keys_.find(record.collection);
-        owner != collection_keys_.end()) {
-      ReportLoss(DescribeKey(record.key), fmt::format("is omitted: it was renamed to or from {}",
-                                                      DescribeKey(owner->second)));
-      co_return {};
+Task<> SlotMerger::ReadEarlierVersion(KeyDigest digest, KeyState& key) {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    KeyReader& keys = *co_await LoadKeys(index);
+    const KeyVersion* version = keys.Find(digest);
+    if (version == nullptr || keys.IsFinal(version)) continue;
+    if (version->entry.kind == IndexEntryKind::kTombstone) {
+      if (!key.entry) co_return;
+      continue;
     }
-    // A source that lacks the runs estimates 0.
-    uint64_t byte_count = 0;
-    for (size_t index = 0; index < sources_.size() && byte_count == 0; ++index) {
-      const size_t source_index = (first_source_index + index) % sources_.size();
-      byte_count = (co_await LoadMembers(source_index))->EstimateBytes(record.collection);
-    }
-    const uint64_t interval_count = byte_count / kIntervalBytes + 1;
-    MemberSummary summary;
-    bool is_complete = true;
-    for (uint64_t index = 0; index < interval_count; ++index) {
-      is_complete &= co_await MergeMembers(record, first_source_index,
-                                           MakeInterval(index, interval_count), summary);
-    }
-    const uint64_t member_count = summary.member_count;
-    if (info.IsPagedString()) {
-      // A gap in an older layer hides nothing if every page has a final version.
-      is_complete =
-          summary.string_size && (is_complete || summary.final_page_bytes == *summary.string_size);
-    }
-    // Even if the key is lost: another name must not write the same members again.
-    if (member_count > 0) collection_keys_.emplace(record.collection, record.key);
-    if (member_count == 0 || (info.IsPagedString() && !is_complete)) {
-      ReportLoss(DescribeKey(record.key), "is lost");
-      co_return {};
-    }
-    if (!is_complete) {
-      ReportLoss(DescribeKey(record.key),
-                 fmt::format("has {} members; some may be missing or outdated", member_count));
+    if (!key.entry) key.entry = version->entry;
+    if (const auto record =
+            co_await keys.ReadPut(*version, ChunkPolicy::kAcceptVisibleDamage, key.name)) {
+      key.encoded_record = EncodePut(*record);
+      key.source_index = index;
+      co_return;
     }
   }
-  sorter_.Add(record);
-  report_.key_count += report_.slots.Contains(slot_);
+}
+
+Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
+  KeyState key;
+  const bool is_final = co_await ReadFinalVersion(digest, key);
+  if (!is_final || (key.entry && key.encoded_record.empty()))
+    co_await ReadEarlierVersion(digest, key);
+  if (!key.entry || key.entry->info.IsTemporaryKey()) co_return {};
+
+  std::optional<PutRecord> record;
+  if (!key.encoded_record.empty()) {
+    record = DecodePut(key.encoded_record);
+    key.name = record->key;
+  }
+  // An uncertain key is covered by the report of its slot.
+  if (!record) {
+    ReportLoss(key, "is lost");
+  } else if (!key.is_record_proven && is_final) {
+    ReportLoss(key, "may have an earlier value");
+  }
+  if (record && !key.is_record_proven) {
+    has_guess_ = true;
+    if (!writes_guesses_) record.reset();
+  }
+  if (!record && !is_final) {
+    // Its deadline may have been extended, and an expired marker would read as absent.
+    WriteLossMarker(key, {.type = key.entry->info.type});
+  } else {
+    // The members of a large collection do not depend on the record of its key.
+    if (!record) key.source_index = 0;
+    KeyInfo info =
+        record ? KeyInfo{record->type, record->expiry, record->collection} : key.entry->info;
+    if (info.collection != CollectionId{} && !co_await MergeCollection(key, info)) {
+      record.reset();
+      info.collection = {};
+    }
+    if (record) {
+      sorter_.Add(*record);
+      report_.key_count += report_.slots.Contains(slot_);
+    } else {
+      WriteLossMarker(key, info);
+    }
+  }
   co_return co_await sorter_.WriteSegment(GetTargetSegmentBytes(output_));
 }
 
-Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source_index,
-                                    const FieldInterval& interval, MemberSummary& summary) {
-  // The newer sources come last: if the key is deleted there, they have only a part of its members.
-  const auto load_members = [&](size_t index) {
-    return LoadMembers((first_source_index + index) % sources_.size());
-  };
-  // The results from intact chunks come first. Those from fallback_index on have fewer gaps.
-  std::vector<MemberVersions> sources;
-  size_t fallback_index = 0;
-  bool is_complete = false;
+Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info) {
+  // Different sources may show the names before and after a rename. Even if the first name became
+  // a marker, the second must not write the same members again.
+  if (written_collections_.contains(info.collection)) {
+    ReportLoss(key, "is lost: it was renamed");
+    co_return false;
+  }
+  // A source that lacks the runs estimates 0.
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < sources_.size() && byte_count == 0; ++index) {
+    const size_t source_index = (key.source_index + index) % sources_.size();
+    byte_count = (co_await LoadMembers(source_index))->EstimateBytes(info.collection);
+  }
+  const uint64_t interval_count = byte_count / kIntervalBytes + 1;
+  MemberSummary summary;
+  for (uint64_t index = 0; index < interval_count; ++index) {
+    const FieldInterval interval = MakeInterval(index, interval_count);
+    co_await WriteMembers(info, co_await ReadInterval(info.collection, key.source_index, interval),
+                          summary);
+  }
+  if (summary.member_count > 0) written_collections_.insert(info.collection);
+  if (info.IsPagedString()) {
+    // A gap in an older layer hides nothing if every page has a final version.
+    summary.is_complete = summary.string_size &&
+                          (summary.is_complete || summary.final_page_bytes == *summary.string_size);
+  }
+  // A missing page would read as zeros, so an incomplete paged string is not even a guess.
+  if (summary.member_count == 0 || (info.IsPagedString() && !summary.is_complete)) {
+    if (!key.encoded_record.empty()) ReportLoss(key, "is lost");
+    co_return false;
+  }
+  if (summary.is_complete) co_return true;
+  ReportLoss(key,
+             fmt::format("has {} members; some may be missing or outdated", summary.member_count));
+  has_guess_ |= !key.encoded_record.empty();
+  co_return writes_guesses_;
+}
+
+Task<> SlotMerger::ReadFromEachSource(CollectionId collection, size_t first_source_index,
+                                      const FieldInterval& interval, ChunkPolicy policy,
+                                      IntervalVersions& versions) {
+  versions.fallback_index = versions.sources.size();
   bool has_readable_source = false;  // It lacks only a part of the log.
-  for (const ChunkPolicy policy :
-       {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptVisibleDamage}) {
-    if (is_complete) break;
-    fallback_index = sources.size();
-    for (size_t index = 0; index < sources_.size() && !is_complete; ++index) {
-      const SourceCopy& copy = sources_[(first_source_index + index) % sources_.size()].copy;
-      const bool is_newer = copy.cut() > sources_[first_source_index].copy.cut();
-      if (is_newer && has_readable_source) break;
-      MemberReader& members = *co_await load_members(index);
-      sources.push_back(co_await members.ReadMembers(record.collection, interval, policy));
-      std::vector<MemberVersions::Gap>& gaps = sources.back().gaps;
-      if (is_newer) {
-        // Its merges may have dropped any entry, so neither a version nor an absence is final.
-        gaps.push_back({interval, SIZE_MAX});
-      } else if (gaps.size() == 1 && log_.GetHistory(copy, slot_).gap_index) {
-        has_readable_source = true;
-      }
-      is_complete = AreGapsCovered(sources);
+  // The newer sources come last: if the key is deleted there, they have only a part of its members.
+  for (size_t offset = 0; offset < sources_.size() && !versions.is_complete; ++offset) {
+    const size_t index = (first_source_index + offset) % sources_.size();
+    const SourceCopy& copy = sources_[index].copy;
+    const bool is_newer = copy.cut() > sources_[first_source_index].copy.cut();
+    if (is_newer && has_readable_source) break;
+    MemberReader& members = *co_await LoadMembers(index);
+    versions.sources.push_back(co_await members.ReadMembers(collection, interval, policy));
+    std::vector<MemberVersions::Gap>& gaps = versions.sources.back().gaps;
+    if (is_newer) {
+      // Its merges may have dropped any entry, so neither a version nor an absence is final.
+      gaps.push_back({interval, SIZE_MAX});
+    } else if (gaps.size() == 1 && log_.GetHistory(copy, slot_).gap_index) {
+      has_readable_source = true;
+    }
+    if (policy != ChunkPolicy::kAcceptVisibleDamage) {
+      versions.is_complete = AreGapsCovered(versions.sources);
     }
   }
-  const std::span<MemberVersions> fallbacks = std::span(sources).subspan(fallback_index);
-  for (size_t index = 0; index < fallbacks.size() && !is_complete; ++index) {
-    if (fallbacks[index].unverified_versions.empty()) continue;
-    const MemberCandidates candidates = CollectCandidates(fallbacks, index);
-    if (candidates.versions.empty()) continue;
-    MemberReader& members = *co_await load_members(index);
-    fallbacks[index] = co_await members.ReadMembers(record.collection, interval,
-                                                    ChunkPolicy::kAcceptVisibleDamage, &candidates);
-    is_complete = AreGapsCovered(sources);
+}
+
+Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collection,
+                                                            size_t first_source_index,
+                                                            const FieldInterval& interval) {
+  const auto get_source_index = [&](size_t offset) {
+    return (first_source_index + offset) % sources_.size();
+  };
+  IntervalVersions versions;
+  for (const ChunkPolicy policy : {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptSalted}) {
+    co_await ReadFromEachSource(collection, first_source_index, interval, policy, versions);
+    if (versions.is_complete) co_return versions;
   }
+  std::span<MemberVersions> fallbacks =
+      std::span(versions.sources).subspan(versions.fallback_index);
+  for (size_t offset = 0; offset < fallbacks.size(); ++offset) {
+    if (fallbacks[offset].unverified_versions.empty()) continue;
+    const MemberCandidates candidates = CollectCandidates(fallbacks, offset);
+    if (candidates.versions.empty()) continue;
+    const size_t index = get_source_index(offset);
+    MemberReader& members = *co_await LoadMembers(index);
+    fallbacks[offset] =
+        co_await members.ReadMembers(collection, interval, ChunkPolicy::kAcceptSalted, &candidates);
+    if (sources_[index].copy.cut() > sources_[first_source_index].copy.cut()) {
+      fallbacks[offset].gaps.push_back({interval, SIZE_MAX});
+    }
+    versions.is_complete = AreGapsCovered(versions.sources);
+    if (versions.is_complete) co_return versions;
+  }
+  if (!has_unsalted_runs_) co_return versions;
+
+  co_await ReadFromEachSource(collection, first_source_index, interval,
+                              ChunkPolicy::kAcceptVisibleDamage, versions);
+  fallbacks = std::span(versions.sources).subspan(versions.fallback_index);
+  std::vector<MemberVersions> agreements;
+  for (size_t first = 0; first < fallbacks.size(); ++first) {
+    for (size_t second = first + 1; second < fallbacks.size(); ++second) {
+      if (sources_[get_source_index(first)].copy.IsIndependentOf(
+              sources_[get_source_index(second)].copy)) {
+        agreements.push_back(FindAgreement(fallbacks[first], fallbacks[second]));
+      }
+    }
+    fallbacks[first].gaps.push_back({interval, SIZE_MAX});
+  }
+  std::ranges::move(agreements, std::back_inserter(versions.sources));
+  versions.is_complete = AreGapsCovered(versions.sources);
+  co_return versions;
+}
+
+Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& versions,
+                                MemberSummary& summary) {
+  summary.is_complete &= versions.is_complete;
+  const std::span<const MemberVersions> sources = versions.sources;
   for (auto source = sources.begin(); source != sources.end(); ++source) {
     for (const auto& [key, version] : source->versions) {
       const bool is_merged = std::any_of(sources.begin(), source, [&](const MemberVersions& other) {
@@ -244,35 +328,48 @@ Task<bool> SlotMerger::MergeMembers(const PutRecord& record, size_t first_source
       });
       bool is_final = false;
       const std::string* value =
-          is_merged ? nullptr : SelectValue(sources, fallback_index, key, is_final);
+          is_merged ? nullptr : SelectValue(sources, versions.fallback_index, key, is_final);
       if (value == nullptr) continue;
-      if (is_final && range::FieldKey::DecodeMember(key).empty()) {
+      const std::string_view member = range::FieldKey::DecodeMember(key);
+      if (is_final && member.empty()) {
         summary.string_size = ByteReader(*value).ReadVarint();
       } else if (is_final) {
         summary.final_page_bytes += value->size();
       }
-      WriteMember(record, key, *value);
-      if (++summary.member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
+      ++summary.member_count;
+      if (!is_final && !writes_guesses_) continue;
+      // If the key becomes a marker, the first merge of the result drops these members.
+      if (info.type == ValueType::kSortedSet) {
+        const auto score = ByteReader(*value).ReadFixed<double>();
+        ranges_.Apply(ScoreRecord{slot_, info.collection, member, std::nullopt, score});
+      } else {
+        ranges_.Apply(FieldRecord{slot_, info.collection, member, /*existed=*/false, *value});
+      }
+      if (summary.member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
     }
   }
   while (ranges_.IsOverloaded()) co_await output_.runtime.Sleep(kOverloadPollInterval);
-  co_return is_complete;
 }
 
-void SlotMerger::WriteMember(const PutRecord& record, std::string_view key,
-                             std::string_view value) {
-  const std::string_view member = range::FieldKey::DecodeMember(key);
-  if (record.type == ValueType::kSortedSet) {
-    const auto score = ByteReader(value).ReadFixed<double>();
-    ranges_.Apply(ScoreRecord{slot_, record.collection, member, std::nullopt, score});
-  } else {
-    ranges_.Apply(FieldRecord{slot_, record.collection, member, /*existed=*/false, value});
-  }
+void SlotMerger::WriteLossMarker(const KeyState& key, KeyInfo info) {
+  const IndexEntry& entry = key.entry.value();
+  const std::string name = key.name.value_or("");
+  const PutRecord marker{.slot = slot_,
+                         .key = name,
+                         .type = info.type,
+                         .expiry = info.expiry,
+                         .collection = info.collection};
+  // The count of an inline collection.
+  const bool keeps_count = key.is_entry_final && info.type == entry.info.type;
+  sorter_.Add(marker, entry.digest, /*is_lost=*/true, keeps_count ? entry.member_count : 0);
+  has_marker_ = true;
 }
 
-void SlotMerger::ReportLoss(std::string_view key_description, std::string_view loss) {
+void SlotMerger::ReportLoss(const KeyState& key, std::string_view loss) {
   if (!report_.slots.Contains(slot_)) return;
-  report_.losses.push_back(fmt::format("{} in slot {} {}", key_description, slot_, loss));
+  report_.losses.push_back(
+      fmt::format("{} in slot {} {}",
+                  key.name ? fmt::format("key {:?}", *key.name) : "an unknown key", slot_, loss));
 }
 
 }  // namespace pinkv::salvage

@@ -1,9 +1,15 @@
-// Takes each key and member of a slot from the first copy that has its final state intact, or else
-// from the first that has any, and writes new value segments and range runs.
+// Takes each key and member of a slot from the first copy that has its final state intact, and
+// writes new value segments and range runs.
+//
+// Invariant: unless guesses are requested, each key of a merged slot is written with its final
+// state or as a loss marker, or the slot is reported as lost.
 #pragma once
 
 #include <deque>
-#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
 
 #include "storage/keys/segment_sorter.h"
 #include "storage/range/range_index.h"
@@ -12,23 +18,45 @@
 
 namespace pinkv::salvage {
 
+// What becomes of data that is readable, but may be outdated or incomplete.
+enum class GuessPolicy { kWriteLossMarker, kWriteGuess };
+
 class SlotMerger {
  public:
   // `sources` have checkpoints, and the newest one is first. The arguments outlive the merger.
-  SlotMerger(std::span<const SourceCopy> sources, const MergedLog& log, StorageContext& output,
-             RangeIndex& ranges, SalvageReport& report);
+  SlotMerger(std::span<const SourceCopy> sources, const MergedLog& log, GuessPolicy guess_policy,
+             StorageContext& output, RangeIndex& ranges, SalvageReport& report);
 
   Task<Status> MergeSlot(SlotId slot);
   // Returns the value segments, and completes the report.
   Task<Result<FileSet>> Finish();
 
  private:
-  // The members of one key that have been written.
+  // What the sources tell about one key.
+  struct KeyState {
+    // Of the final version if a source has that, and otherwise of a guess. Absent if the key is.
+    std::optional<IndexEntry> entry;
+    bool is_entry_final = false;
+    std::optional<std::string> name;
+    std::string encoded_record;  // Empty if none is readable.
+    bool is_record_proven = false;
+    size_t source_index = 0;  // Its members come from the sources from this one on.
+  };
+
+  // The members of one key that have been read.
   struct MemberSummary {
+    bool is_complete = true;
     uint64_t member_count = 0;
     // For a paged string, from the versions that nothing unreadable may have changed.
     std::optional<uint64_t> string_size;
     uint64_t final_page_bytes = 0;
+  };
+
+  // The versions of one interval. Those from fallback_index on have the fewest gaps.
+  struct IntervalVersions {
+    std::vector<MemberVersions> sources;
+    size_t fallback_index = 0;
+    bool is_complete = false;
   };
 
   // A later source is loaded only if the earlier ones leave a question open.
@@ -42,24 +70,37 @@ class SlotMerger {
 
   Task<KeyReader*> LoadKeys(size_t source_index);
   Task<MemberReader*> LoadMembers(size_t source_index);
+
+  // Returns false if no source has the key's final version.
+  Task<bool> ReadFinalVersion(KeyDigest digest, KeyState& key);
+  Task<> ReadEarlierVersion(KeyDigest digest, KeyState& key);
   Task<Status> MergeKey(KeyDigest digest);
-  // The members come from the sources from `first_source_index` on.
-  Task<Status> WriteKey(PutRecord record, size_t first_source_index);
-  // Returns false if members may be missing or outdated.
-  Task<bool> MergeMembers(const PutRecord& record, size_t first_source_index,
-                          const FieldInterval& interval, MemberSummary& summary);
-  void WriteMember(const PutRecord& record, std::string_view key, std::string_view value);
-  void ReportLoss(std::string_view key_description, std::string_view loss);
+  // Returns false if the key must become a loss marker without members.
+  Task<bool> MergeCollection(const KeyState& key, const KeyInfo& info);
+  Task<IntervalVersions> ReadInterval(CollectionId collection, size_t first_source_index,
+                                      const FieldInterval& interval);
+  // Appends one element to versions.sources for each source that it reads.
+  Task<> ReadFromEachSource(CollectionId collection, size_t first_source_index,
+                            const FieldInterval& interval, ChunkPolicy policy,
+                            IntervalVersions& versions);
+  Task<> WriteMembers(const KeyInfo& info, const IntervalVersions& versions,
+                      MemberSummary& summary);
+  void WriteLossMarker(const KeyState& key, KeyInfo info);
+  void ReportLoss(const KeyState& key, std::string_view loss);
 
   const MergedLog& log_;
+  const bool writes_guesses_;
   StorageContext& output_;
   RangeIndex& ranges_;
   SalvageReport& report_;
   SegmentSorter sorter_;
   std::deque<Source> sources_;
+  bool has_unsalted_runs_ = false;
   SlotId slot_;
-  std::map<CollectionId, std::string> collection_keys_;  // Those written for `slot_`.
-  SlotSet uncertain_slots_;                              // No source has their whole index.
+  std::set<CollectionId> written_collections_;  // Of `slot_`.
+  bool has_marker_ = false;                     // In `slot_`.
+  bool has_guess_ = false;
+  SlotSet uncertain_slots_;  // No source has their whole index.
 };
 
 }  // namespace pinkv::salvage

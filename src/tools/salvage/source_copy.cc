@@ -181,7 +181,8 @@ Task<Status> ChunkVerifier::Verify(const SectionFile& file, FileRange range, Chu
           status_.error().code != ErrorCode::kCorruption || co_await has_visible_damage(chunk);
     }
     if (!*has_visible_damage_) co_return status_;
-    if (policy == ChunkPolicy::kRequireIntact) {
+    if (policy == ChunkPolicy::kRequireIntact ||
+        (policy == ChunkPolicy::kAcceptSalted && file.salt() == 0)) {
       co_return MakeError(ErrorCode::kUnavailable, "{}", status_.error());
     }
   }

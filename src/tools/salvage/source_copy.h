@@ -30,6 +30,10 @@ struct SourceCopy {
   std::map<ImportId, std::vector<SourceFile>> imports;
 
   bool has_checkpoint() const { return manifest.manifest.state == StoreState::kComplete; }
+  // False for two instances of one directory, whose agreement proves nothing.
+  bool IsIndependentOf(const SourceCopy& other) const {
+    return manifest.manifest.log_id != other.manifest.manifest.log_id;
+  }
   const LogPosition& cut() const { return manifest.metadata.cut.position; }
 };
 
@@ -64,7 +68,10 @@ class ReadAheadBuffer {
 
 enum class ChunkPolicy {
   kRequireIntact,
-  // The last resort: a wrong chunk is used if a damaged record or block explains its checksum.
+  // A wrong chunk is used if its file has a salt, with which outdated data fails its own checksum.
+  kAcceptSalted,
+  // Any wrong chunk is used if a damaged record or block explains its checksum. Without a salt the
+  // rest may still be outdated, so the result is a guess unless another copy agrees.
   kAcceptVisibleDamage,
 };
 

@@ -54,6 +54,16 @@ Task<Status> SimulatedDisk::Rename(std::string from, std::string to) {
                  [this, from = std::move(from), to = std::move(to)] { return Unlink(from, to); });
 }
 
+Task<Status> SimulatedDisk::Link(std::string from, std::string to) {
+  return Execute(0, [this, from = std::move(from), to = std::move(to)]() -> Status {
+    ASSIGN_OR_RETURN(auto inode, ResolvePath(from));
+    if (Exists(to)) return MakeError(ErrorCode::kAlreadyExists, "{}: File exists", to);
+    ASSIGN_OR_RETURN(const auto parent, ResolvePath(GetParentPath(to)));
+    parent->Relink("", GetBaseName(to), std::move(inode));
+    return {};
+  });
+}
+
 Task<Status> SimulatedDisk::Remove(std::string path) {
   return Execute(0, [this, path = std::move(path)] { return Unlink(path, ""); });
 }

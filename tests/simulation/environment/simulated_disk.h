@@ -63,6 +63,8 @@ class SimulatedDisk final : public FileSystem {
 
   Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) override;
   Task<Status> Rename(std::string from, std::string to) override;
+  // The file then counts twice in the used bytes, and in a snapshot.
+  Task<Status> Link(std::string from, std::string to) override;
   Task<Status> Remove(std::string path) override;
   Task<Status> CreateDirectories(std::string path) override;
   Task<Status> SyncDirectory(std::string path) override;

@@ -571,8 +571,10 @@ TEST_F(LostHandoffScenario, SalvageIsRestoredAfterEtcdWasRebuiltWithoutAnotherSh
                                                   std::move(arguments), 1s));
     co_return Decode<ClusterLayout>(reply);
   };
-  const RestoreOptions options{
-      .directory = "/salvaged", .scratch_directory = "/scratch", .replaces_keys = true};
+  const RestoreOptions options{.directory = "/salvaged",
+                               .scratch_directory = "/scratch",
+                               .replaces_keys = true,
+                               .has_explicit_slots = true};
   BackupProgress progress;
   SlotSet restored_slots;
   RestoreReport report;

@@ -87,7 +87,7 @@ class LostWriteScenario : public Scenario {
   }
 
   // Stops all nodes, and salvages the voters' copies on the node of the first one.
-  SalvageReport SalvageVoters() {
+  SalvageReport SalvageVoters(size_t copy_count = 3) {
     SimulatedNode& first = *ListVoterNodes().front();
     std::vector<std::string> paths;
     std::vector<std::shared_ptr<Inode>> directories;
@@ -101,6 +101,7 @@ class LostWriteScenario : public Scenario {
       first.disk().FindInode("/")->Relink("", name, directory);
       paths.push_back("/" + name);
     }
+    paths.resize(copy_count);
     BackgroundScheduler scheduler;
     const Epoch epoch{GetShard(kShard).reserved_epoch.value + 1};
     return simulation()
@@ -244,6 +245,38 @@ TEST_P(LostWriteTest, SalvageDoesNotTrustAnOutdatedValueIndex) {
   const SalvageReport report = scenario.SalvageVoters();
   EXPECT_THAT(report.losses, testing::IsEmpty());
   EXPECT_EQ(report.key_count, 200);
+}
+
+TEST_P(LostWriteTest, SalvageWritesNoOutdatedDataFromBesideOtherDamage) {
+  for (const bool is_hash : {false, true}) {
+    LostWriteScenario scenario(fmt::format("last copy, hash {}", is_hash), GetParam());
+    SimulatedNode& node = *scenario.ListVoterNodes().front();
+    scenario.WriteVersion(0, is_hash);
+    scenario.WriteVersion(1, is_hash);
+    const std::string old_content =
+        node.disk().ReadFile(scenario.FindFile(node, scenario.MakeValue(1, 0))).value();
+    scenario.WriteVersion(2, is_hash);
+    const std::string path = scenario.FindFile(node, scenario.MakeValue(2, 0));
+    scenario.RestoreBytes(node, path, old_content, 0, 2 * kBlockSize);
+    node.FlipBit(path, 2 * kBlockSize + 100, 0);
+    EXPECT_FALSE(scenario.SalvageVoters(/*copy_count=*/1).losses.empty());
+    for (const auto& [name, inode] : node.disk().FindInode("/result")->entries()) {
+      EXPECT_FALSE(node.disk().ReadFile("/result/" + name)->contains("<version 1 ")) << name;
+    }
+  }
+}
+
+TEST_P(LostWriteTest, SalvageUsesWrongChunksOnWhichTwoCopiesAgree) {
+  for (const bool is_hash : {false, true}) {
+    LostWriteScenario scenario(fmt::format("agreement, hash {}", is_hash), GetParam());
+    scenario.WriteVersion(1, is_hash);
+    // Each item is damaged in at most one copy.
+    for (uint64_t offset = 100; SimulatedNode* voter : scenario.ListVoterNodes()) {
+      voter->FlipBit(scenario.FindFile(*voter, scenario.MakeValue(1, 0)), offset, 0);
+      offset += kBlockSize + 200;
+    }
+    EXPECT_THAT(scenario.SalvageVoters().losses, testing::IsEmpty());
+  }
 }
 
 TEST_P(LostWriteTest, SalvagePrefersIntactChunksDespiteDamageOnEveryInput) {

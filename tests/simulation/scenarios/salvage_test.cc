@@ -5,6 +5,8 @@
 
 #include "base/checksum.h"
 #include "simulation/scenarios/damage_scenario.h"
+#include "simulation/workload/backup_workload.h"
+#include "tools/backup/restore.h"
 
 namespace pinkv {
 namespace {
@@ -12,6 +14,8 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+constexpr const char* kLossError = "ERR data loss";
 
 // Three stopped copies. Their logs hold changes after the checkpoint.
 class SalvageScenario : public DamageScenario {
@@ -37,8 +41,9 @@ class SalvageScenario : public DamageScenario {
     }
   }
 
-  // Copies the directories to the first node and salvages them there. Only the result is left.
-  SalvageReport Salvage(size_t copy_count) {
+  // Copies the directories to the first node and salvages them there, into the backup
+  // "/salvaged" on the client machine.
+  SalvageInput SalvageIntoClientBackup(size_t copy_count) {
     SimulatedNode& node = nodes().front();
     const std::shared_ptr<Inode> root = node.disk().FindInode("/");
     std::vector<std::string> paths;
@@ -47,11 +52,20 @@ class SalvageScenario : public DamageScenario {
       root->Relink("", name, nodes()[index].disk().FindInode(paths_[index]));
       paths.push_back("/" + name);
     }
-    BackgroundScheduler scheduler;
+    const SalvageInput input{node.machine(), scheduler_, *GetView().cluster, kShard, paths};
+    const auto report = simulation().RunTask(node.machine(), SalvageIntoBackup(input, "/salvaged"));
+    PINKV_CHECK(report, "{}", report.error());
+    client_machine().disk().FindInode("/")->Relink("", "salvaged",
+                                                   node.disk().FindInode("/salvaged")->Clone());
+    return input;
+  }
+
+  // The same, and into a copy on the first node. Only the results are left.
+  SalvageReport Salvage(size_t copy_count) {
+    SimulatedNode& node = nodes().front();
     const auto report = simulation().RunTask(
-        node.machine(),
-        SalvageIntoCopy({node.machine(), scheduler, *GetView().cluster, kShard, paths}, "/result",
-                        {GetShard(kShard).reserved_epoch.value + 1}));
+        node.machine(), SalvageIntoCopy(SalvageIntoClientBackup(copy_count), "/result",
+                                        {GetShard(kShard).reserved_epoch.value + 1}));
     PINKV_CHECK(report, "{}", report.error());
     const std::shared_ptr<Inode> result = node.disk().FindInode("/result");
     result->Relink("", "identity", node.disk().FindInode(paths_[0] + "/identity"));
@@ -70,6 +84,26 @@ class SalvageScenario : public DamageScenario {
     WaitUntilSettled();
   }
 
+  Status Restore(std::string directory, bool has_explicit_slots, RestoreReport* report = nullptr) {
+    const RestoreOptions options{.directory = std::move(directory),
+                                 .scratch_directory = "/scratch",
+                                 .replaces_keys = true,
+                                 .has_explicit_slots = has_explicit_slots};
+    const ClusterAccess access = MakeClusterAccess(*this);
+    BackupProgress progress;
+    SlotSet slots;
+    return simulation().RunTask(client_machine(),
+                                RestoreBackup(access, options, progress, slots, report), 10min);
+  }
+
+  // What an operator does who prefers possibly outdated data to errors.
+  void AcceptGuesses() {
+    if (client_machine().disk().Exists("/salvaged/guesses")) {
+      ASSERT_TRUE(Restore("/salvaged/guesses", /*has_explicit_slots=*/true));
+    }
+    RunAdminCommand({"accept-loss", "0-16383"});
+  }
+
   void ExpectLoggedChanges() {
     EXPECT_EQ(CallPrimary({"EXISTS", "second"}), "1");
     EXPECT_EQ(CallPrimary({"EXISTS", "deleted"}), "0");
@@ -85,6 +119,7 @@ class SalvageScenario : public DamageScenario {
   }
 
   std::vector<std::string> paths_;
+  BackgroundScheduler scheduler_;
 };
 
 void DamageDirectories(SimulatedNode& node, std::string_view suffix) {
@@ -150,6 +185,8 @@ TEST(SalvageScenario, ReportsTheMembersThatTheShardHadLostAndWritesNoFiller) {
   });
   EXPECT_THAT(scenario.Salvage(3).losses, ElementsAre(HasSubstr("some may be missing")));
   scenario.Recover("its copy on n0");
+  EXPECT_THAT(scenario.CallPrimary({"ZRANGE", "scores", "0", "-1"}), HasSubstr(kLossError));
+  scenario.AcceptGuesses();
   EXPECT_LT(std::stoi(scenario.CallPrimary({"ZCARD", "scores"})), scenario.kMemberCount);
   // A filler has the score 0, like one member.
   EXPECT_LE(std::stoi(scenario.CallPrimary({"ZCOUNT", "scores", "0", "0"})), 1);
@@ -181,6 +218,7 @@ TEST(SalvageScenario, CombinesTheKeysOfOneCopyWithTheMembersOfAnother) {
       if (is_segment_unreadable) other.FailReads(std::ranges::max(ListFiles(other, ".values")));
       EXPECT_EQ(scenario.Salvage(2).losses.size(), size_t{is_segment_unreadable});
       scenario.Recover("its copy on n0");
+      if (is_segment_unreadable) scenario.AcceptGuesses();
       scenario.ExpectData();
       EXPECT_EQ(scenario.CallPrimary({"STRLEN", "paged"}), "50000");
     }
@@ -202,8 +240,11 @@ TEST(SalvageScenario, EarlierCollectionKeepsTheMembersThatANewerCopyHasDropped) 
   });
   scenario.nodes()[1].disk().RestoreSnapshot(outdated.value());
   DamageText(scenario.nodes()[0], ".values", "the replacement");
-  EXPECT_THAT(scenario.Salvage(2).losses,
-              ElementsAre(HasSubstr("may have an earlier value"), HasSubstr("has 1000 members")));
+  EXPECT_THAT(scenario.Salvage(2).losses, ElementsAre(HasSubstr("may have an earlier value")));
+  scenario.Recover("its copy on n0");
+  EXPECT_THAT(scenario.CallPrimary({"GET", "replaced"}), HasSubstr(kLossError));
+  scenario.AcceptGuesses();
+  EXPECT_EQ(scenario.CallPrimary({"ZCARD", "replaced"}), "1000");
 }
 
 TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
@@ -272,12 +313,21 @@ TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
   EXPECT_THAT(report.losses, testing::UnorderedElementsAre(
                                  HasSubstr("the writes at log addresses"),
                                  testing::MatchesRegex("key \"key7\" in slot .* is lost"),
-                                 HasSubstr("some may be missing or outdated")));
-  EXPECT_EQ(report.read_errors.size(), 3);
+                                 HasSubstr("the whole index of slots 0-16383")));
+  EXPECT_EQ(report.lost_slots, SlotSet::All());
   scenario.Recover("its copy on n0");
+  EXPECT_THAT(scenario.CallPrimary({"EXISTS", "first"}), HasSubstr(kLossError));
+  scenario.RunAdminCommand({"accept-loss", "0-16383"});
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", "first"}), "0");
-  EXPECT_EQ(scenario.CallPrimary({"EXISTS", "second"}), "1");
-  EXPECT_EQ(report.key_count, scenario.kKeyCount + 2);
+  EXPECT_THAT(scenario.CallPrimary({"GET", "second"}), HasSubstr("second logged value"));
+  // The gap may have changed it.
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(8)}), HasSubstr(kLossError));
+  scenario.AcceptGuesses();
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(8)}),
+              HasSubstr(scenario.MakeValue(8)));
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(7)}), HasSubstr(kLossError));
+  EXPECT_EQ(scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, {"DBSIZE"}),
+            std::to_string(scenario.kKeyCount + 3));
   const int member_count = std::stoi(scenario.CallPrimary({"ZCARD", "scores"}));
   EXPECT_THAT(member_count, testing::AllOf(testing::Lt(3000), testing::Gt(2700)));
 }
@@ -287,6 +337,8 @@ TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
   DamageDirectories(scenario.nodes().front(), ".values");
   EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
   scenario.Recover("its copy on n0");
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(0)}), HasSubstr(kLossError));
+  scenario.AcceptGuesses();
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
 }
@@ -317,9 +369,13 @@ TEST(SalvageScenario, KeepsTheCurrentRecordsBeforeALongerLostWrite) {
         scenario.nodes()[0].FlipBit(path, offset, bit);
     }
   }
+  scenario.Salvage(1);
+  scenario.Recover("its copy on n0");
+  scenario.AcceptGuesses();
   // The log has three keys, and the key of the sorted set may be in either part.
   const size_t string_count = scenario.kKeyCount - value_ends.size() + current_count + 3;
-  EXPECT_THAT(scenario.Salvage(1).key_count, testing::AnyOf(string_count, string_count + 1));
+  EXPECT_THAT(std::stoul(scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, {"DBSIZE"})),
+              testing::AnyOf(string_count, string_count + 1));
 }
 
 TEST(SalvageScenario, FlippedBitInAFooterOrADirectoryLosesNothing) {
@@ -353,24 +409,169 @@ TEST(SalvageScenario, RejectsADirectoryWithTwoFlippedBitsAndFindsItsRecords) {
   }
   EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
   scenario.Recover("its copy on n0");
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(0)}), HasSubstr(kLossError));
+  scenario.AcceptGuesses();
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
+}
+
+// Closes the copy as damaged, but leaves the duplicate of its manifest to a salvage.
+void DamageManifest(SimulatedNode& node) {
+  // The checksum and the content. Either would identify the duplicate.
+  for (const uint64_t offset : {8, 30}) node.FlipBit(ListFiles(node, "/manifest").at(0), offset, 0);
 }
 
 TEST(SalvageScenario, RecoverShardUsesADamagedCopyAndKeepsTheOthers) {
   SalvageScenario scenario("three damaged copies");
   for (SimulatedNode& node : scenario.nodes()) {
-    // The checksum and the content. Either would identify the duplicate.
-    for (const uint64_t offset : {8, 30})
-      node.FlipBit(ListFiles(node, "/manifest").at(0), offset, 0);
+    DamageManifest(node);
     scenario.DamageValue(node, 7);
   }
   scenario.Recover("its damaged copy on");
   scenario.ExpectData(/*lost_index=*/7);
+  EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(7)}), HasSubstr(kLossError));
   scenario.ExpectLoggedChanges();
   scenario.RunFor(5min);
   for (SimulatedNode& node : scenario.nodes()) EXPECT_EQ(CountDirectories(node, ".damaged"), 1);
   EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("copy_damaged"));
+}
+
+TEST(SalvageScenario, SlotsThatOtherDamagedCopiesCanCompleteTakeNoWritesUntilTheRestore) {
+  SalvageScenario scenario("merge after recover-shard");
+  for (int index = 0; index < 3; ++index) scenario.DamageValue(scenario.nodes()[index], index + 10);
+  scenario.SalvageIntoClientBackup(3);
+  for (SimulatedNode& node : scenario.nodes()) DamageManifest(node);
+  scenario.Recover("the slots with unreadable data fail");
+  int refused_count = 0;
+  for (int index = 10; index < 13; ++index) {
+    const std::string neighbor = fmt::format("{{{}}}:new", scenario.MakeKeyName(index));
+    refused_count += scenario.CallPrimary({"INCR", neighbor}).contains(kLossError);
+  }
+  EXPECT_EQ(refused_count, 1);
+  ASSERT_EQ(scenario.CallPrimary({"INCR", "last"}), "2");
+  RestoreReport report;
+  ASSERT_TRUE(scenario.Restore("/salvaged", /*has_explicit_slots=*/false, &report));
+  EXPECT_EQ(report.serving_slots.size(), kSlotCount - 1);
+  EXPECT_EQ(scenario.CallPrimary({"INCR", "last"}), "3");
+  scenario.ExpectData();
+  EXPECT_FALSE(scenario.Restore("/salvaged", /*has_explicit_slots=*/false));
+}
+
+TEST(SalvageScenario, ShardTakesNoWritesUntilALaterDamagedCopyIsRestored) {
+  std::optional<DiskSnapshot> outdated;
+  SalvageScenario scenario("later damaged copy", [&](DamageScenario& open) {
+    outdated = open.nodes()[2].disk().TakeSnapshot();
+  });
+  scenario.SalvageIntoClientBackup(1);
+  DamageManifest(scenario.nodes()[0]);
+  scenario.nodes()[1].disk().Wipe();
+  scenario.nodes()[2].disk().RestoreSnapshot(outdated.value());
+  scenario.Recover("so all slots fail");
+  EXPECT_THAT(scenario.CallPrimary({"INCR", "last"}), HasSubstr(kLossError));
+  ASSERT_TRUE(scenario.Restore("/salvaged", /*has_explicit_slots=*/false));
+  EXPECT_EQ(scenario.CallPrimary({"INCR", "last"}), "2");
+  scenario.ExpectData();
+  scenario.ExpectLoggedChanges();
+}
+
+// Gives keys of every kind an earlier and a current state, in different files.
+void WriteTwoVersions(DamageScenario& open, bool is_salted) {
+  for (SimulatedNode& node : open.nodes()) {
+    node.FindCopy(kShard)->store.context().files.set_writes_salted_files(is_salted);
+  }
+  for (const std::string version : {"earlier", "current"}) {
+    std::vector<std::string> large_hash = {"HSET", "{a}large"};
+    for (int index = 0; index < 400; ++index) {
+      large_hash.insert(large_hash.end(), {std::to_string(index), version + std::string(40, '.')});
+    }
+    open.CallPrimary(large_hash);
+    open.CallPrimary({"HSET", "{a}small", "field", version});
+    open.CallPrimary({"MSET", "{a}string", version, "{a}removed", version});
+    open.CallPrimary({"SET", "first", version});
+    for (const char* offset : {"0", "30000"})
+      open.CallPrimary({"SETRANGE", "{a}paged", offset, version});
+    if (version == "current") {
+      open.CallPrimary({"DEL", "{a}removed"});
+      open.CallPrimary({"HDEL", "{a}large", "5"});
+    }
+    open.RunAdminCommand({"verify", "0"});
+  }
+}
+
+void DamageRandomFile(SimulatedNode& node, SeededRandom& random) {
+  const std::vector<std::string> paths = ListFiles(node, random.DrawOneOf({".values", ".range"}));
+  if (paths.empty()) return;
+  const std::string& path = paths[random.DrawBelow(paths.size())];
+  const std::string content = node.disk().ReadFile(path).value();
+  // Most of a small file is padding.
+  const uint64_t offset = random.DrawBool(0.5) && content.contains("current")
+                              ? content.find("current")
+                              : random.DrawBelow(content.size());
+  if (random.DrawBool(0.15)) {
+    RemoveFiles(node, path);
+  } else if (random.DrawBool(0.3)) {
+    node.FailReads(path, offset, random.DrawBool(0.5) ? offset + 1 : UINT64_MAX);
+  } else {
+    for (const int bit : {0, 1}) node.FlipBit(path, offset, bit);
+  }
+}
+
+TEST(SalvageScenario, EveryKeyIsCurrentOrAnErrorAfterRandomDamage) {
+  std::vector<std::vector<std::string>> reads = {{"GET", "{a}string"},
+                                                 {"GET", "{a}removed"},
+                                                 {"GET", "{a}paged"},
+                                                 {"HGETALL", "{a}small"},
+                                                 {"HLEN", "{a}small"},
+                                                 {"HLEN", "{a}large"},
+                                                 {"HGET", "{a}large", "5"},
+                                                 {"GET", "first"},
+                                                 {"GET", "deleted"},
+                                                 {"ZCARD", "scores"},
+                                                 {"ZRANGE", "scores", "0", "-1"},
+                                                 {"ZSCORE", "scores", "removed"}};
+  for (int index = 0; index < 400; index += 20) {
+    reads.push_back({"HGET", "{a}large", std::to_string(index)});
+    reads.push_back({"GET", DamageScenario::MakeKeyName(index)});
+  }
+  const auto read_all = [&](SalvageScenario& scenario) {
+    std::vector<std::string> replies;
+    for (const auto& command : reads) replies.push_back(scenario.CallPrimary(command));
+    return replies;
+  };
+  std::vector<std::string> expected;
+  size_t error_count = 0;
+  constexpr int kRunCount = 24;
+  for (int run = 0; run <= kRunCount; ++run) {
+    SalvageScenario scenario(fmt::format("random damage {}", run), [&](DamageScenario& open) {
+      WriteTwoVersions(open, /*is_salted=*/run % 2 == 0);
+    });
+    const size_t copy_count = 1 + run / 2 % 2;
+    for (size_t index = 0; index < copy_count && run > 0; ++index) {
+      SimulatedNode& node = scenario.nodes()[index];
+      for (int count = 0; count < 3; ++count) DamageRandomFile(node, scenario.random());
+      if (scenario.random().DrawBool(0.2)) DamageText(node, ".log", "first logged");
+    }
+    const SalvageReport report = scenario.Salvage(copy_count);
+    scenario.Recover("its copy on n0");
+    if (run == 0) expected = read_all(scenario);
+    for (const bool is_accepted : {false, true}) {
+      if (is_accepted) scenario.RunAdminCommand({"accept-loss", "0-16383"});
+      const std::vector<std::string> replies = read_all(scenario);
+      for (size_t index = 0; index < reads.size(); ++index) {
+        const std::string& key = reads[index][1];
+        if (replies[index].contains(kLossError)) {
+          EXPECT_FALSE(report.losses.empty()) << key;
+          error_count += !is_accepted;
+        } else if (!is_accepted || !report.lost_slots.Contains(ComputeSlot(key)) ||
+                   scenario.CallPrimary({"EXISTS", key}) == "1") {
+          EXPECT_EQ(replies[index], expected[index])
+              << "run " << run << ", " << reads[index][0] << " " << key;
+        }
+      }
+    }
+  }
+  EXPECT_THAT(error_count,
+              testing::AllOf(testing::Gt(0), testing::Lt(kRunCount * reads.size() * 3 / 4)));
 }
 
 }  // namespace

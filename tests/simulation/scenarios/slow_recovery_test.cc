@@ -37,6 +37,7 @@ TEST(SlowRecoveryScenario, RepeatedRequestsShareOneReadOfTheLog) {
   EXPECT_GT(scenario.GetElapsedTime() - start_time, 15s);
   survivor.disk().options() = fast_disk;
   scenario.WaitUntilSettled();
+  scenario.RunAdminCommand({"accept-loss", "0-16383"});  // The log has a gap.
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", "third"}), "1");
 }
 
