@@ -50,6 +50,11 @@ ReadyOrTask<Status> Collection::Open() {
   is_key_modified_ = false;
   ASSIGN_OR_RETURN(const auto info, FindKey(transaction_, key_, info_.type));
   if (!info) return Status();
+  if (RequiresFormatLevel5(*info)) [[unlikely]] {
+    return MakeUserError(fmt::format("ERR this version has no commands for a {}{}",
+                                     GetTypeDescriptor(info->type).name,
+                                     info->field_deadlines.empty() ? "" : " with field deadlines"));
+  }
   info_ = *info;
   if (is_indexed()) {
     index_key_ = transaction_.OpenCollection(info_.collection);

@@ -1,13 +1,13 @@
 #include "server/commands/inline_collection.h"
 
+#include <algorithm>
 #include <cstring>
+#include <string>
 
 #include "base/check.h"
 
 namespace pinkv {
 namespace {
-
-constexpr char kFormatVersion = 1;
 
 // Names in one collection tend to share their length and prefix, so the last byte goes first.
 bool AreNamesEqual(std::string_view left, std::string_view right) {
@@ -18,7 +18,8 @@ bool AreNamesEqual(std::string_view left, std::string_view right) {
 }  // namespace
 
 Status InlineCollection::Load(std::string_view encoded) {
-  if (!encoded.empty() && encoded.front() != kFormatVersion) {
+  if (!encoded.empty() && encoded.front() != kPlainVersion &&
+      (encoded.front() != kExpiryVersion || type_ != ValueType::kHash)) {
     return MakeError(ErrorCode::kUnsupportedVersion, "inline collection has format version {}",
                      static_cast<uint8_t>(encoded.front()));
   }
@@ -38,18 +39,69 @@ std::optional<CollectionMember> InlineCollection::Find(std::string_view name) {
     return std::nullopt;
   }
   ByteReader reader = ReadFrom(match_offset_);
-  return ReadMember(type_, reader);
+  CollectionMember member = ReadMember(type_, reader);
+  if (has_expiry_prefixes()) [[unlikely]] {
+    SplitExpiryPrefix(member);
+  }
+  return member;
+}
+
+FieldDeadlines InlineCollection::ComputeFieldDeadlines() const {
+  FieldDeadlines bounds;
+  bool has_permanent_field = false;
+  Scan([&](const CollectionMember& member) {
+    const UnixMillis deadline = GetDeadline(member.expiry);
+    if (deadline == kNoExpiry) {
+      has_permanent_field = true;
+    } else {
+      bounds = {bounds.empty() ? deadline : std::min(bounds.earliest, deadline),
+                std::max(bounds.latest, deadline)};
+    }
+    return true;
+  });
+  if (has_permanent_field) bounds.latest = kNoExpiry;
+  return bounds;
 }
 
 bool InlineCollection::Write(const CollectionMember& member, bool exists) {
-  if (exists) Remove(member.name);
-  const size_t member_size = GetEncodedSize(type_, member);
-  if (member_count() >= kMaxInlineMembers || size_ + member_size > kMaxInlineBytes) return false;
-  if (type_ == ValueType::kSortedSet) {
-    match_offset_ = FindLowerBound(member).offset;
-  } else if (!exists) {
+  if (exists) {
+    Remove(member.name);
+  } else {
     match_offset_ = size_;
   }
+  if (member.expiry == kNoExpiry && !has_expiry_prefixes()) [[likely]] {
+    return Insert(member);
+  }
+  return (has_expiry_prefixes() || AddExpiryPrefixes()) && InsertWithExpiryPrefix(member);
+}
+
+bool InlineCollection::AddExpiryPrefixes() {
+  PINKV_CHECK(type_ == ValueType::kHash, "only the fields of a hash can expire");
+  InlineCollection converted(type_);
+  converted.bytes_[0] = kExpiryVersion;
+  size_t converted_match_offset = kHeaderBytes;
+  for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
+    converted.match_offset_ = converted.size_;
+    if (!converted.InsertWithExpiryPrefix(ReadMember(type_, reader))) return false;
+    if (GetOffset(reader) == match_offset_) converted_match_offset = converted.size_;
+  }
+  size_ = converted.encoded().copy(bytes_.data(), converted.size_);
+  match_offset_ = converted_match_offset;
+  return true;
+}
+
+bool InlineCollection::InsertWithExpiryPrefix(CollectionMember member) {
+  if (member.value.size() > kMaxInlineBytes) return false;
+  std::string prefixed_value;
+  AppendVarint(prefixed_value, static_cast<uint64_t>(member.expiry));
+  member.value = prefixed_value.append(member.value);
+  return Insert(member);
+}
+
+bool InlineCollection::Insert(const CollectionMember& member) {
+  const size_t member_size = GetEncodedSize(type_, member);
+  if (member_count() >= kMaxInlineMembers || size_ + member_size > kMaxInlineBytes) return false;
+  if (type_ == ValueType::kSortedSet) match_offset_ = FindLowerBound(member).offset;
   char* position = bytes_.data() + match_offset_;
   std::memmove(position + member_size, position, size_ - match_offset_);
   EncodeMember(type_, member, position);
@@ -69,7 +121,7 @@ void InlineCollection::Remove(std::string_view name) {
 }
 
 void InlineCollection::Clear() {
-  bytes_[0] = kFormatVersion;
+  bytes_[0] = kPlainVersion;
   bytes_[kCountOffset] = 0;
   size_ = match_offset_ = kHeaderBytes;
 }

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "server/commands/member.h"
+#include "storage/log/key_info.h"
 
 namespace pinkv {
 
@@ -32,19 +33,29 @@ class InlineCollection {
   size_t CountBelow(const CollectionMember& bound) const { return FindLowerBound(bound).rank; }
   // Calls `visit(member)` in order until it returns false.
   void Scan(auto visit) const {
+    const bool has_prefixes = has_expiry_prefixes();
     for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
-      if (!visit(ReadMember(type_, reader))) return;
+      CollectionMember member = ReadMember(type_, reader);
+      if (has_prefixes) [[unlikely]] {
+        SplitExpiryPrefix(member);
+      }
+      if (!visit(member)) return;
     }
   }
+  // For the KeyInfo that is stored with encoded().
+  FieldDeadlines ComputeFieldDeadlines() const;
 
   // Adds the member, or replaces it if it `exists`. Returns false if the result would exceed a
-  // threshold; the member is then absent.
+  // threshold; the member is then absent. A member with an expiry requires a hash.
   [[nodiscard]] bool Write(const CollectionMember& member, bool exists);
   // Requires an existing member.
   void Remove(std::string_view name);
   void Clear();
 
  private:
+  static constexpr char kPlainVersion = 1;
+  // Each value of a hash starts with its field's expiry. Requires format level 5.
+  static constexpr char kExpiryVersion = 2;
   static constexpr size_t kCountOffset = 1;
   static constexpr size_t kHeaderBytes = 2;
 
@@ -53,6 +64,17 @@ class InlineCollection {
     size_t offset = kHeaderBytes;
   };
 
+  bool has_expiry_prefixes() const { return bytes_[0] == kExpiryVersion; }
+  static void SplitExpiryPrefix(CollectionMember& member) {
+    ByteReader reader(member.value);
+    member.expiry = static_cast<UnixMillis>(reader.ReadVarint());
+    member.value = reader.remaining();
+  }
+  // Changes the encoding to kExpiryVersion. Returns false, without an effect, if it does not fit.
+  bool AddExpiryPrefixes();
+  // These add an absent member at match_offset_, or in score order. They fail as Write does.
+  bool Insert(const CollectionMember& member);
+  bool InsertWithExpiryPrefix(CollectionMember member);
   ByteReader ReadFrom(size_t offset) const {
     return ByteReader({bytes_.data() + offset, size_ - offset});
   }

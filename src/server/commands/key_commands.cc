@@ -103,7 +103,10 @@ Task<Status> HandleCopy(CommandContext& context) {
     co_return co_await CopyIndexedCollection(context, *info);
   }
   CO_ASSIGN_OR_RETURN(const std::string_view value, co_await ReadValue(transaction, source));
-  transaction.Put(destination, {.type = info->type, .expiry = info->expiry}, value);
+  transaction.Put(
+      destination,
+      {.type = info->type, .expiry = info->expiry, .field_deadlines = info->field_deadlines},
+      value);
   co_return {};
 }
 

@@ -6,6 +6,8 @@
 #include <string_view>
 
 #include "base/encoding.h"
+#include "base/units.h"
+#include "storage/log/stored_expiry.h"
 #include "storage/log/value_type.h"
 
 namespace pinkv {
@@ -15,8 +17,9 @@ inline constexpr uint64_t kMaxMemberNameBytes = 64 * kKiB;
 
 struct CollectionMember {
   std::string_view name;
-  std::string_view value;  // Hashes only.
-  double score = 0;        // Sorted sets only.
+  std::string_view value;         // Hashes only.
+  double score = 0;               // Sorted sets only.
+  UnixMillis expiry = kNoExpiry;  // Hashes only. A stored expiry, which EncodeMember omits.
 };
 
 // The order of a sorted set.

@@ -10,19 +10,17 @@ namespace {
 
 // Leading zeros are accepted.
 constexpr size_t kMaxCursorBytes = 1024;
-// Starts with the names of the ValueTypes. No key has one of the others.
-constexpr std::string_view kTypeNames[] = {"string", "hash", "set", "zset", "list", "stream"};
 
 Result<std::string_view> ParseTypeName(std::string_view argument) {
-  for (const std::string_view name : kTypeNames) {
-    if (IsKeyword(argument, name)) return name;
+  for (const TypeDescriptor& type : ListTypeDescriptors()) {
+    if (IsKeyword(argument, type.name)) return type.name;
   }
   return MakeUserError(fmt::format("ERR unknown type name '{}'", argument.substr(0, 128)));
 }
 
 }  // namespace
 
-std::string_view GetTypeName(ValueType type) { return kTypeNames[std::to_underlying(type)]; }
+std::string_view GetTypeName(ValueType type) { return GetTypeDescriptor(type).name; }
 
 Result<uint64_t> ParseScanCursor(std::string_view argument) {
   if (argument.starts_with('+')) argument.remove_prefix(1);

@@ -8,7 +8,7 @@ namespace pinkv {
 namespace {
 
 // An item, its two references, and the segment builder's relocation and index entry.
-constexpr uint64_t kMemoryBytesPerItem = 128;
+constexpr uint64_t kMemoryBytesPerItem = 144;
 
 size_t ComputeMaxItemCount(const StorageContext& context) {
   if (!IsLowMemoryModeEnabled()) return kMaxSegmentEntries;
@@ -27,7 +27,7 @@ FlushBuffer::FlushBuffer(StorageContext& context, uint64_t log_bytes)
 void FlushBuffer::AddPut(const PutRecord& record, std::string_view encoded, LogAddress address) {
   const IndexEntry entry{.digest = context_.hasher.ComputeDigest(record.key),
                          .record_size = static_cast<uint32_t>(encoded.size()),
-                         .info = {record.type, record.expiry, record.collection}};
+                         .info = GetKeyInfo(record)};
   Item& item = AddItem(record.slot, {entry, address});
   EncodeStoredRecord(encoded, reinterpret_cast<char*>(&item + 1));
 }

@@ -29,6 +29,11 @@ struct IndexEntry {
 // The first byte of an encoded entry.
 namespace index_flags {
 inline constexpr unsigned kKindMask = 3;
+// In place of IndexEntryKind::kPut if RequiresFormatLevel5(info). The type then follows the digest.
+inline constexpr unsigned kExtendedPut = 3;
+// With kExtendedPut, these replace the type.
+inline constexpr unsigned kHasFieldDeadlines = 4;
+inline constexpr unsigned kReserved = 8;
 inline constexpr unsigned kTypeShift = 2;
 inline constexpr unsigned kTypeMask = 3;
 inline constexpr unsigned kHasExpiry = 16;
@@ -46,11 +51,19 @@ void AppendIndexEntry(std::string& output, const IndexEntry& entry);
                    .kind = static_cast<IndexEntryKind>(flags & index_flags::kKindMask),
                    .is_lost = (flags & index_flags::kIsLost) != 0,
                    .info = {.type = static_cast<ValueType>(type)}};
+  if ((flags & index_flags::kKindMask) == index_flags::kExtendedPut) [[unlikely]] {
+    entry.kind = IndexEntryKind::kPut;
+    entry.info.type = reader.ReadFixed<ValueType>();
+    if (flags & index_flags::kHasFieldDeadlines) {
+      entry.info.field_deadlines = reader.ReadFixed<FieldDeadlines>();
+      if (entry.info.field_deadlines.empty()) reader.MarkInvalid();
+    }
+    if ((flags & index_flags::kReserved) || !RequiresFormatLevel5(entry.info)) reader.MarkInvalid();
+  }
   if (entry.kind == IndexEntryKind::kPut) {
     entry.record_size = reader.ReadVarint();
     if (entry.record_size < kMinKeyRecordBytes) reader.MarkInvalid();
   }
-  if (entry.kind > IndexEntryKind::kExpiry) reader.MarkInvalid();
   if (flags & index_flags::kHasExpiry) entry.info.expiry = reader.ReadFixed<UnixMillis>();
   if (flags & index_flags::kHasCollection) entry.info.collection = reader.ReadFixed<CollectionId>();
   if (flags & index_flags::kHasMemberCount) entry.member_count = reader.ReadFixed<uint8_t>();

@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <utility>
 
 #include "storage/log/key_info.h"
 #include "storage/log/record.h"
@@ -22,7 +23,8 @@ class ValueLocation {
   static constexpr uint64_t kMaxOffset = (uint64_t{1} << kOffsetBitCount) - 1;
 
   explicit ValueLocation(uint64_t bits) : bits_(bits) {}
-  explicit ValueLocation(LogAddress address) : bits_(kLogFlag | (address.value % kLogFlag)) {}
+  explicit ValueLocation(LogAddress address)
+      : bits_(kLogFlag | (address.value % kReplacementFlag)) {}
   ValueLocation(SegmentHandle segment, uint64_t offset)
       : bits_(uint64_t{segment} << kOffsetBitCount | offset) {}
 
@@ -30,15 +32,19 @@ class ValueLocation {
   bool is_in_log() const { return (bits_ & kLogFlag) != 0; }
   SegmentHandle segment() const { return bits_ >> kOffsetBitCount; }
   uint64_t offset() const { return bits_ & kMaxOffset; }
-  // Only the low 45 bits of an address are stored. `lower_bound` supplies the others.
+  // Only the low 44 bits of an address are stored. `lower_bound` supplies the others.
   LogAddress GetAddress(LogAddress lower_bound) const {
-    return lower_bound + (bits_ - lower_bound.value) % kLogFlag;
+    return lower_bound + (bits_ - lower_bound.value) % kReplacementFlag;
   }
 
   bool operator==(const ValueLocation&) const = default;
 
  private:
+  friend struct KeyEntry;
+
   static constexpr uint64_t kLogFlag = uint64_t{1} << (kBitCount - 1);
+  // Unused by a log address, so a KeyEntry keeps replaces_flushed_record() there.
+  static constexpr uint64_t kReplacementFlag = kLogFlag >> 1;
 
   uint64_t bits_;
 };
@@ -58,20 +64,30 @@ constexpr uint64_t DecodeSizeClass(uint32_t size_class) {
 // An all-zero entry is an empty cell of a KeyTable.
 #pragma pack(push, 4)
 struct KeyEntry {
-  // An `expiry_field` that refers to the table's side map, which has the collection or the expiry.
+  // An `expiry_field` that refers to the table's side map, which has the whole KeyInfo.
   static constexpr uint64_t kExtended = (uint64_t{1} << 42) - 1;
+  // A type with a higher number is in the side map.
+  static constexpr int kTypeBitCount = 3;
 
   KeyDigest digest;
   uint64_t size_class : 10;
-  uint64_t type : 2;
-  // While the record is in the log: a value segment has, or will have, an older one.
-  uint64_t replaces_flushed_record : 1;
+  uint64_t type : kTypeBitCount;
   uint64_t location_bits : ValueLocation::kBitCount;
   uint64_t expiry_field : 42;
   uint64_t cache_position : 27;
 
   bool is_occupied() const { return size_class != 0; }
-  ValueLocation location() const { return ValueLocation(location_bits); }
+  ValueLocation location() const {
+    return ValueLocation(location_bits & ~(location_bits >> 1 & ValueLocation::kReplacementFlag));
+  }
+  // Requires a record in the log. True if a value segment has, or will have, an older one.
+  bool replaces_flushed_record() const {
+    return (location_bits & ValueLocation::kReplacementFlag) != 0;
+  }
+  void SetLogLocation(LogAddress address, bool replaces_flushed_record) {
+    location_bits = ValueLocation(address).bits() |
+                    (replaces_flushed_record ? ValueLocation::kReplacementFlag : 0);
+  }
   bool is_extended() const { return expiry_field == kExtended; }
   // Requires !is_extended().
   KeyInfo GetInlineInfo() const {
@@ -83,7 +99,8 @@ static_assert(sizeof(KeyEntry) == 28);
 
 // If not, the key's table keeps `info` in a side map.
 inline bool FitsInEntry(const KeyInfo& info) {
-  return info.collection == CollectionId{} &&
+  return info.collection == CollectionId{} && info.field_deadlines.empty() &&
+         std::to_underlying(info.type) < 1U << KeyEntry::kTypeBitCount &&
          static_cast<uint64_t>(info.expiry) < KeyEntry::kExtended;
 }
 

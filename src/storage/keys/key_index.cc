@@ -212,15 +212,13 @@ void KeyIndex::Apply(const PutRecord& record, const KeyDigest& digest, LogAddres
                      uint32_t size) {
   KeyTable& table = space_.tables().GetOrCreateTable(record.slot);
   auto [entry, is_new] = table.FindOrInsert(digest);
-  if (!is_new) {
-    space_.segments().RemoveReference(entry);
-    entry.replaces_flushed_record = flusher_.MarkSuperseded(entry);
-  }
+  if (!is_new) space_.segments().RemoveReference(entry);
+  const bool replaces_flushed_record = !is_new && flusher_.MarkSuperseded(entry);
   flusher_.MarkNeeded(address);
-  entry.location_bits = ValueLocation(address).bits();
+  entry.SetLogLocation(address, replaces_flushed_record);
   entry.size_class = EncodeSizeClass(size);
   values_->HandlePut(entry, record);
-  const KeyInfo info{record.type, record.expiry, record.collection};
+  const KeyInfo info = GetKeyInfo(record);
   TrackExpiry(record.slot, digest, table.GetInfo(entry), info);
   // Only an extended entry can be an anchor, so most overwrites leave the count's cache line alone.
   const bool was_extended = entry.is_extended();
@@ -246,7 +244,9 @@ void KeyIndex::Apply(const ExpiryRecord& record, LogAddress address) {
   if (!entry) return;
   flusher_.MarkNeeded(address);
   const KeyInfo info = table.GetInfo(*entry);
-  TrackExpiry(record.slot, record.digest, info, {info.type, record.expiry, info.collection});
+  KeyInfo new_info = info;
+  new_info.expiry = record.expiry;
+  TrackExpiry(record.slot, record.digest, info, new_info);
   table.SetExpiry(*entry, record.expiry);
   if (entry->is_extended()) RecountKeys(record.slot);
 }

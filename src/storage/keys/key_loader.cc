@@ -354,9 +354,8 @@ Task<Status> KeyLoader::VisitRecords(const std::function<void(const PutRecord&)>
         CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await reader.ReadStoredRecord(entry));
         if (entry.is_lost && visit_lost) {
           const auto name = FindKeyName(bytes, space_.context().hasher, entry.digest);
-          visit_lost(
-              {section.slot, name.value_or(""), info->type, info->expiry, info->collection, {}},
-              entry, name.has_value());
+          visit_lost(MakePutRecord(section.slot, name.value_or(""), *info), entry,
+                     name.has_value());
           continue;
         }
         CO_ASSIGN_OR_RETURN(PutRecord record,

@@ -50,7 +50,7 @@ class LogFlusher {
       return true;
     }
     needed_records_.QueueErasure(address);
-    return entry.replaces_flushed_record;
+    return entry.replaces_flushed_record();
   }
   void DropSlots(const SlotSet& slots, LogAddress address);
 

@@ -185,7 +185,10 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
 
   const std::optional<std::string_view> key =
       FindKeyName(stored.view(), context.hasher, entry.digest);
-  const PutRecord remainder{.slot = slot, .key = key.value_or(""), .type = entry.info.type};
+  const PutRecord remainder{.slot = slot,
+                            .key = key.value_or(""),
+                            .type = entry.info.type,
+                            .field_deadlines = entry.info.field_deadlines};
   if (key && entry.info.collection != CollectionId{}) {
     PutRecord record = remainder;
     record.collection = entry.info.collection;

@@ -35,7 +35,7 @@ class SegmentSorter {
                          .is_lost = is_lost,
                          .member_count = member_count,
                          .record_size = static_cast<uint32_t>(encoded_.size()),
-                         .info = {record.type, record.expiry, record.collection}}});
+                         .info = GetKeyInfo(record)}});
   }
 
   // Has no effect while fewer than `minimum_bytes` are collected.

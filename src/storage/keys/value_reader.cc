@@ -15,8 +15,8 @@ constexpr Duration kHedgeDelay = 4ms;
 constexpr Duration kMaxHedgeDelay = 1s;
 // Bounds the buffers of local reads that outlive their callers.
 constexpr size_t kMaxHedgedReadCount = 1024;
-// A stored record's checksum, header, expiry, collection id and key size.
-constexpr uint64_t kMaxBytesBeforeName = 32;
+// A stored record's checksum, header, type, field deadlines, expiry, collection id and key size.
+constexpr uint64_t kMaxBytesBeforeName = 48;
 
 std::unexpected<Error> MakeAbsentKeyError(SlotId slot) {
   return MakeError(ErrorCode::kNotFound, "the key does not exist in slot {}", slot);
@@ -62,7 +62,7 @@ std::optional<PutRecord> ValueReader::ReadCached(SlotId slot, const KeyDigest& d
   const auto item = entry ? cache_.Read(*entry) : std::nullopt;
   if (!item) return std::nullopt;
   const KeyInfo info = space_.tables().FindTable(slot)->GetInfo(*entry);
-  return PutRecord{slot, item->key, info.type, info.expiry, info.collection, item->value};
+  return MakePutRecord(slot, item->key, info, item->value);
 }
 
 std::optional<std::string_view> ValueReader::FindCachedName(SlotId slot,

@@ -24,15 +24,15 @@ Task<Result<Buffer>> ReadIndexInstance(const SectionFile& file, FileRange range,
   co_return co_await file.data_file()->file().Read(range.begin, range.size());
 }
 
-// A loss marker has no value, so it keeps the count of `entry`. See docs/formats/inline-values.md.
+// Every inline collection has its count in its second byte: docs/formats/inline-values.md. A loss
+// marker has no value, so it keeps the count of `entry`.
 uint8_t FindMemberCount(const IndexEntry& entry, std::string_view stored_record) {
-  constexpr char kInlineFormatVersion = 1;
   if (stored_record.empty() || entry.info.type == ValueType::kString) return 0;
   if (entry.is_lost) return entry.member_count;
   ByteReader reader(stored_record.substr(kRecordChecksumBytes));
   const Record record = ReadRecord(reader);
   const auto* put = std::get_if<PutRecord>(&record);
-  if (put == nullptr || put->value.size() < 2 || put->value[0] != kInlineFormatVersion) return 0;
+  if (put == nullptr || put->value.size() < 2) return 0;
   return static_cast<uint8_t>(put->value[1]);
 }
 

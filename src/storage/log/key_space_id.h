@@ -12,12 +12,16 @@
 
 namespace pinkv {
 
-// Any number below kKeySpaceCount is valid. Stored data of format levels 1 to 4 has only these two.
+// Any number below kKeySpaceCount is valid. Format levels 1 to 4 have only the first two.
 enum class KeySpaceId : uint8_t {
-  kByField,  // range::FieldKey to a value or score.
-  kByScore,  // range::ScoreKey. Sorted sets only.
+  kByField,         // range::FieldKey to a value or score.
+  kByScore,         // range::ScoreKey. Sorted sets only.
+  kFieldDeadlines,  // range::FieldKey to a stored expiry. Hashes only.
+  kByDeadline,      // range::DeadlineKey. Hashes only.
 };
 
+// From here on, only the value type knows what the keys and values of a space mean.
+inline constexpr KeySpaceId kFirstOpaqueKeySpace{4};
 inline constexpr size_t kKeySpaceCount = 16;
 
 constexpr bool IsValidKeySpace(KeySpaceId id) { return std::to_underlying(id) < kKeySpaceCount; }

@@ -7,7 +7,20 @@
 namespace pinkv {
 namespace {
 
-enum class RecordKind : uint8_t { kInvalid, kPut, kDelete, kExpiry, kField, kScore, kControl };
+enum class RecordKind : uint8_t {
+  kInvalid,
+  kPut,
+  kDelete,
+  kExpiry,
+  kField,
+  kScore,
+  kControl,
+  kExtendedPut,
+  kMember,
+  kRangeTombstone,
+  kAnnotation,
+  kWatch
+};
 
 struct RecordHeader {
   RecordKind kind;
@@ -20,9 +33,14 @@ static_assert(sizeof(RecordHeader) + sizeof(KeyDigest) == kMinKeyRecordBytes);
 constexpr unsigned kValueTypeMask = 3;
 constexpr unsigned kHasExpiry = 4;
 constexpr unsigned kHasCollection = 8;
-// Flags of a FieldRecord or a ScoreRecord.
+constexpr unsigned kHasFieldDeadlines = 16;  // Only with kExtendedPut.
+// Flags of a FieldRecord, a ScoreRecord or a MemberRecord.
 constexpr unsigned kHasOldValue = 1;
 constexpr unsigned kHasNewValue = 2;
+// Flags of a RangeTombstoneRecord.
+constexpr unsigned kHasEnd = 1;
+// Flags of an AnnotationRecord, which also uses kHasCollection.
+constexpr unsigned kEndsTransaction = 1;
 
 size_t ComputePadding(size_t record_size) {
   return record_size < kMinKeyRecordBytes ? kMinKeyRecordBytes - record_size : 0;
@@ -36,9 +54,16 @@ void AppendAlternative(std::string& output, const PutRecord& record) {
   const size_t start = output.size();
   const bool has_expiry = record.expiry != kNoExpiry;
   const bool has_collection = record.collection != CollectionId{};
-  AppendHeader(output, RecordKind::kPut, record.slot,
-               static_cast<unsigned>(record.type) | (has_expiry ? kHasExpiry : 0) |
-                   (has_collection ? kHasCollection : 0));
+  const unsigned flags = (has_expiry ? kHasExpiry : 0) | (has_collection ? kHasCollection : 0);
+  if (RequiresFormatLevel5(GetKeyInfo(record))) [[unlikely]] {
+    const bool has_deadlines = !record.field_deadlines.empty();
+    AppendHeader(output, RecordKind::kExtendedPut, record.slot,
+                 flags | (has_deadlines ? kHasFieldDeadlines : 0));
+    AppendFixed(output, record.type);
+    if (has_deadlines) AppendFixed(output, record.field_deadlines);
+  } else {
+    AppendHeader(output, RecordKind::kPut, record.slot, flags | static_cast<unsigned>(record.type));
+  }
   if (has_expiry) AppendFixed(output, record.expiry);
   if (has_collection) AppendFixed(output, record.collection);
   AppendLengthPrefixed(output, record.key);
@@ -81,10 +106,62 @@ void AppendAlternative(std::string& output, const ControlRecord& record) {
   AppendLengthPrefixed(output, record.payload);
 }
 
+void AppendAlternative(std::string& output, const MemberRecord& record) {
+  AppendHeader(output, RecordKind::kMember, record.slot,
+               (record.existed ? kHasOldValue : 0) | (record.value ? kHasNewValue : 0));
+  AppendFixed(output, record.collection);
+  AppendFixed(output, record.space);
+  AppendLengthPrefixed(output, record.key);
+  if (record.value && HasValues(record.space)) AppendLengthPrefixed(output, *record.value);
+}
+
+void AppendAlternative(std::string& output, const RangeTombstoneRecord& record) {
+  AppendHeader(output, RecordKind::kRangeTombstone, record.slot, record.end ? kHasEnd : 0);
+  AppendFixed(output, record.collection);
+  AppendFixed(output, record.space);
+  AppendLengthPrefixed(output, record.begin);
+  if (record.end) AppendLengthPrefixed(output, *record.end);
+  AppendVarint(output, record.removed_count);
+}
+
+void AppendAlternative(std::string& output, const AnnotationRecord& record) {
+  const bool has_collection = record.collection != CollectionId{};
+  AppendHeader(
+      output, RecordKind::kAnnotation, record.slot,
+      (record.ends_transaction ? kEndsTransaction : 0) | (has_collection ? kHasCollection : 0));
+  AppendFixed(output, record.event);
+  if (has_collection) AppendFixed(output, record.collection);
+  AppendLengthPrefixed(output, record.key);
+}
+
+void AppendAlternative(std::string& output, const WatchRecord& record) {
+  AppendHeader(output, RecordKind::kWatch, record.slot);
+  AppendLengthPrefixed(output, record.payload);
+}
+
+// Only the kinds of format level 5 reject unknown flags.
+void CheckFlags(ByteReader& reader, const RecordHeader& header, unsigned known_flags) {
+  if ((header.flags & ~known_flags) != 0) reader.MarkInvalid();
+}
+
+void ReadPutExtension(ByteReader& reader, const RecordHeader& header, PutRecord& record) {
+  CheckFlags(reader, header, kHasExpiry | kHasCollection | kHasFieldDeadlines);
+  record.type = reader.ReadFixed<ValueType>();
+  if (header.flags & kHasFieldDeadlines) {
+    record.field_deadlines = reader.ReadFixed<FieldDeadlines>();
+    if (record.field_deadlines.empty()) reader.MarkInvalid();
+  }
+  // A repair encodes a record again, and relies on getting the same size and checksum.
+  if (!RequiresFormatLevel5(GetKeyInfo(record))) reader.MarkInvalid();
+}
+
 PutRecord ReadPut(ByteReader& reader, const RecordHeader& header) {
   const size_t input_size = sizeof(header) + reader.remaining().size();
   PutRecord record{.slot = header.slot,
                    .type = static_cast<ValueType>(header.flags & kValueTypeMask)};
+  if (header.kind == RecordKind::kExtendedPut) [[unlikely]] {
+    ReadPutExtension(reader, header, record);
+  }
   if (header.flags & kHasExpiry) record.expiry = reader.ReadFixed<UnixMillis>();
   if (header.flags & kHasCollection) record.collection = reader.ReadFixed<CollectionId>();
   record.key = reader.ReadLengthPrefixed();
@@ -115,6 +192,47 @@ ScoreRecord ReadScore(ByteReader& reader, const RecordHeader& header) {
   return record;
 }
 
+MemberRecord ReadMember(ByteReader& reader, const RecordHeader& header) {
+  CheckFlags(reader, header, kHasOldValue | kHasNewValue);
+  MemberRecord record{.slot = header.slot,
+                      .collection = reader.ReadFixed<CollectionId>(),
+                      .space = reader.ReadFixed<KeySpaceId>(),
+                      .key = reader.ReadLengthPrefixed(),
+                      .existed = (header.flags & kHasOldValue) != 0};
+  if (header.flags & kHasNewValue) {
+    record.value = HasValues(record.space) ? reader.ReadLengthPrefixed() : "";
+  }
+  if (record.collection == CollectionId{} || !IsValidKeySpace(record.space) || record.key.empty()) {
+    reader.MarkInvalid();
+  }
+  return record;
+}
+
+RangeTombstoneRecord ReadRangeTombstone(ByteReader& reader, const RecordHeader& header) {
+  CheckFlags(reader, header, kHasEnd);
+  RangeTombstoneRecord record{.slot = header.slot,
+                              .collection = reader.ReadFixed<CollectionId>(),
+                              .space = reader.ReadFixed<KeySpaceId>(),
+                              .begin = reader.ReadLengthPrefixed()};
+  if (header.flags & kHasEnd) record.end = reader.ReadLengthPrefixed();
+  record.removed_count = reader.ReadVarint();
+  if (record.collection == CollectionId{} || !IsValidKeySpace(record.space) ||
+      (record.end && *record.end <= record.begin)) {
+    reader.MarkInvalid();
+  }
+  return record;
+}
+
+AnnotationRecord ReadAnnotation(ByteReader& reader, const RecordHeader& header) {
+  CheckFlags(reader, header, kEndsTransaction | kHasCollection);
+  AnnotationRecord record{.slot = header.slot,
+                          .event = reader.ReadFixed<KeyEvent>(),
+                          .ends_transaction = (header.flags & kEndsTransaction) != 0};
+  if (header.flags & kHasCollection) record.collection = reader.ReadFixed<CollectionId>();
+  record.key = reader.ReadLengthPrefixed();
+  return record;
+}
+
 }  // namespace
 
 void AppendRecord(std::string& output, const Record& record) {
@@ -128,6 +246,7 @@ Record ReadRecord(ByteReader& reader) {
       case RecordKind::kInvalid:
         break;
       case RecordKind::kPut:
+      case RecordKind::kExtendedPut:
         return ReadPut(reader, header);
       case RecordKind::kDelete:
         return DeleteRecord{header.slot, reader.ReadFixed<KeyDigest>()};
@@ -140,6 +259,15 @@ Record ReadRecord(ByteReader& reader) {
         return ReadScore(reader, header);
       case RecordKind::kControl:
         return ControlRecord{reader.ReadLengthPrefixed()};
+      case RecordKind::kMember:
+        return ReadMember(reader, header);
+      case RecordKind::kRangeTombstone:
+        return ReadRangeTombstone(reader, header);
+      case RecordKind::kAnnotation:
+        return ReadAnnotation(reader, header);
+      case RecordKind::kWatch:
+        CheckFlags(reader, header, 0);
+        return WatchRecord{header.slot, reader.ReadLengthPrefixed()};
     }
   }
   reader.MarkInvalid();

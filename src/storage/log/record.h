@@ -10,8 +10,8 @@
 #include "base/encoding.h"
 #include "base/identifiers.h"
 #include "base/units.h"
-#include "storage/log/stored_expiry.h"
-#include "storage/log/value_type.h"
+#include "storage/log/key_info.h"
+#include "storage/log/key_space_id.h"
 
 namespace pinkv {
 
@@ -28,7 +28,17 @@ struct PutRecord {
   UnixMillis expiry = kNoExpiry;
   CollectionId collection;
   std::string_view value;
+  FieldDeadlines field_deadlines{};
 };
+
+inline KeyInfo GetKeyInfo(const PutRecord& record) {
+  return {record.type, record.expiry, record.collection, record.field_deadlines};
+}
+
+inline PutRecord MakePutRecord(SlotId slot, std::string_view key, const KeyInfo& info,
+                               std::string_view value = {}) {
+  return {slot, key, info.type, info.expiry, info.collection, value, info.field_deadlines};
+}
 
 struct DeleteRecord {
   SlotId slot;
@@ -65,8 +75,61 @@ struct ControlRecord {
   std::string_view payload;
 };
 
+// ---- The following records require format level 5.
+
+// Sets or removes one entry of any key space of a collection. A FieldRecord and a ScoreRecord are
+// short forms of such records for the first two spaces.
+struct MemberRecord {
+  SlotId slot;
+  CollectionId collection;
+  KeySpaceId space{};
+  std::string_view key;  // Never empty.
+  bool existed = false;
+  std::optional<std::string_view> value;  // Empty or nullopt unless HasValues(space).
+};
+
+// Removes the entries of one key space with keys in [begin, end). In a secondary index it also
+// removes the entries from which they are derived. No index can apply it yet.
+struct RangeTombstoneRecord {
+  SlotId slot;
+  CollectionId collection;
+  KeySpaceId space{};
+  std::string_view begin;
+  std::optional<std::string_view> end;  // Above `begin`, or nullopt for no limit.
+  uint64_t removed_count = 0;           // The live entries that the interval had.
+};
+
+// The numbers are stored. Readers accept every number.
+enum class KeyEvent : uint8_t {
+  kNone,  // The annotation only ends a transaction.
+  kWritten,
+  kDeleted,
+  kExpired,
+  kExpiryChanged,
+  kFieldsExpired,
+  kRenamedFrom,
+  kRenamedTo,
+};
+
+// Describes the records of its slot since that slot's previous annotation, for readers of the log.
+// It changes no data.
+struct AnnotationRecord {
+  SlotId slot;
+  std::string_view key;
+  KeyEvent event = KeyEvent::kNone;
+  CollectionId collection;  // Nonzero if the key's member records name this collection.
+  bool ends_transaction = false;
+};
+
+// Changes the logged watches of a slot, and no data. The server defines the payload.
+struct WatchRecord {
+  SlotId slot;
+  std::string_view payload;
+};
+
 using Record =
-    std::variant<PutRecord, DeleteRecord, ExpiryRecord, FieldRecord, ScoreRecord, ControlRecord>;
+    std::variant<PutRecord, DeleteRecord, ExpiryRecord, FieldRecord, ScoreRecord, ControlRecord,
+                 MemberRecord, RangeTombstoneRecord, AnnotationRecord, WatchRecord>;
 
 void AppendRecord(std::string& output, const Record& record);
 // Decodes the next record. Invalid input clears reader.ok().

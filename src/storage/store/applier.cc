@@ -17,9 +17,12 @@ constexpr Duration kOverloadPollInterval = 1ms;
 // How long running reads may keep a replica from applying its log.
 constexpr Duration kBlockingReadTimeout = 100ms;
 
-std::string_view GetMember(const Record& record) {
-  const auto* field_record = std::get_if<FieldRecord>(&record);
-  return field_record != nullptr ? field_record->field : std::get<ScoreRecord>(record).member;
+void PrefetchMemberWrite(RangeIndex& ranges, const Record& record) {
+  if (const auto* field = std::get_if<FieldRecord>(&record)) {
+    ranges.PrefetchWrite({field->slot, field->collection}, field->field);
+  } else if (const auto* score = std::get_if<ScoreRecord>(&record)) {
+    ranges.PrefetchWrite({score->slot, score->collection}, score->member);
+  }
 }
 
 }  // namespace
@@ -236,7 +239,7 @@ std::vector<TransactionEntry*> Applier::FindConflictingTransactions() {
   DecodedRecord decoded;
   std::string_view records = current_->unapplied_records;
   while (!records.empty() && DecodeRecord(records, nullptr, decoded)) {
-    if (!used_slots.test(decoded.key.slot.value)) continue;
+    if (!decoded.changes_data || !used_slots.test(decoded.key.slot.value)) continue;
     changed_slots.set(decoded.key.slot.value);
     changed_objects.insert(decoded.GetObjectId());
   }
@@ -264,12 +267,13 @@ size_t Applier::ApplyRecords() {
       DecodedRecord& decoded = window_[window_size];
       if (!DecodeNextRecord(known_digest_count, decoded)) return cost;
       cost += 1 + decoded.size / kBytesPerRecordCost;
-      if (decoded.collection != CollectionId{}) continue;
+      if (!decoded.changes_data || decoded.collection != CollectionId{}) continue;
       core_.keys->PrefetchSlot(decoded.key.slot);
       lookups_.push_back(decoded.key);
     }
     core_.keys->Prefetch(lookups_);
     for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
+      if (!decoded.changes_data) continue;
       if (is_large) TrackCollection(decoded);
       ApplyRecord(decoded);
     }
@@ -283,17 +287,19 @@ bool Applier::DecodeNextRecord(size_t known_digest_count, DecodedRecord& decoded
                                       ? &writer_.overlay().GetDigest(current.key_record_count)
                                       : nullptr;
   if (!DecodeRecord(current.unapplied_records, known_digest, decoded)) [[unlikely]] {
-    core_.context.report_failure(
-        MakeError(ErrorCode::kMalformed, "malformed log record at address {}", decoded.address)
-            .error());
+    core_.context.report_failure(MakeError(ErrorCode::kMalformed,
+                                           "malformed or unsupported log record at address {}",
+                                           decoded.address)
+                                     .error());
     return false;
   }
+  if (!decoded.changes_data) return true;
   if (decoded.collection == CollectionId{}) {
     ++current.key_record_count;
     // A put overwrites the cached value in place.
     decoded.key.reads_value = std::holds_alternative<PutRecord>(decoded.record);
   } else if (!core_.is_writing) {
-    core_.ranges->PrefetchWrite({decoded.key.slot, decoded.collection}, GetMember(decoded.record));
+    PrefetchMemberWrite(*core_.ranges, decoded.record);
   }
   return true;
 }
@@ -303,14 +309,19 @@ bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_dig
   ByteReader reader(records);
   decoded.address = {current_->batch.end.address.value - records.size()};
   decoded.record = ReadRecord(reader);
-  if (!reader.ok() || std::holds_alternative<ControlRecord>(decoded.record)) return false;
+  if (!reader.ok() || std::holds_alternative<ControlRecord>(decoded.record) ||
+      !IsApplicable(decoded.record))
+    return false;
   decoded.size = static_cast<uint32_t>(records.size() - reader.remaining().size());
   records = reader.remaining();
   decoded.collection = {};
+  decoded.changes_data = true;
   std::visit(
       [&]<typename T>(const T& record) {
         if constexpr (requires { record.slot; }) decoded.key.slot = record.slot;
-        if constexpr (std::is_same_v<T, PutRecord>) {
+        if constexpr (std::is_same_v<T, AnnotationRecord> || std::is_same_v<T, WatchRecord>) {
+          decoded.changes_data = false;
+        } else if constexpr (std::is_same_v<T, PutRecord>) {
           decoded.key.digest =
               known_digest != nullptr ? *known_digest : core_.hasher.ComputeDigest(record.key);
         } else if constexpr (requires { record.digest; }) {
@@ -345,7 +356,7 @@ void Applier::ApplyRecord(const DecodedRecord& decoded) {
           core_.keys->Apply(record, decoded.key.digest, decoded.address, decoded.size);
         } else if constexpr (requires { record.digest; }) {
           core_.keys->Apply(record, decoded.address);
-        } else if constexpr (requires { record.collection; }) {
+        } else if constexpr (std::is_same_v<T, FieldRecord> || std::is_same_v<T, ScoreRecord>) {
           core_.ranges->Apply(record);
         }
       },

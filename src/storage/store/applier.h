@@ -50,8 +50,9 @@ class Applier {
 
   struct DecodedRecord {
     Record record;
-    KeyLookup key;            // Only the slot is set in a member record.
-    CollectionId collection;  // Nonzero in a member record.
+    bool changes_data = false;  // False for an annotation and a watch record.
+    KeyLookup key;              // Only the slot is set unless the record changes a key.
+    CollectionId collection;    // Nonzero in a member record.
     LogAddress address;
     uint32_t size = 0;
 

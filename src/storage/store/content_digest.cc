@@ -18,7 +18,11 @@ uint64_t HashKeyRecord(const PutRecord& record) {
   const std::array<uint64_t, 4> fields{record.slot.value, static_cast<uint64_t>(record.type),
                                        static_cast<uint64_t>(record.expiry),
                                        record.collection.value};
-  const uint64_t seed = ComputeChecksum({reinterpret_cast<const char*>(&fields), sizeof(fields)});
+  uint64_t seed = ComputeChecksum({reinterpret_cast<const char*>(&fields), sizeof(fields)});
+  // Other keys keep the hash that version 0.4 computes.
+  if (const FieldDeadlines& deadlines = record.field_deadlines; !deadlines.empty()) {
+    seed = ComputeChecksum({reinterpret_cast<const char*>(&deadlines), sizeof(deadlines)}, seed);
+  }
   return ComputeChecksum(record.value, ComputeChecksum(record.key, seed));
 }
 

@@ -28,7 +28,7 @@ Status ValidateImportedRecords(std::string_view records, const SlotTable& slots)
   for (ByteReader reader(records); !reader.empty();) {
     const size_t offset = records.size() - reader.remaining().size();
     const Record record = ReadRecord(reader);
-    if (!reader.ok() || !std::visit(is_importable, record)) {
+    if (!reader.ok() || !IsApplicable(record) || !std::visit(is_importable, record)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "the imported record at offset {} is not a data record of an unowned slot",
                        offset);

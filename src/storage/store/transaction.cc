@@ -322,8 +322,7 @@ Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
 std::optional<std::string_view> Transaction::ReadCachedValue(const Key& key) {
   if (entry_.is_aborted || IsTooLarge()) return std::nullopt;
   const std::optional<PutRecord> record = FindCachedRecord(key.digest);
-  if (!record || record->key != key.name ||
-      KeyInfo{record->type, record->expiry, record->collection}.IsPagedString()) {
+  if (!record || record->key != key.name || GetKeyInfo(*record).IsPagedString()) {
     return std::nullopt;
   }
   return TrackRead(key, record->value);
@@ -342,8 +341,12 @@ void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view valu
   // The transaction cannot commit, so only the key's existence matters.
   if (IsTooLarge()) value = {};
   adds_data_ |= !is_removing_by_copy_ && (value.size() >= read_size_ || key.digest != read_digest_);
-  const UnixMillis expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
-  writes.AddPut({entry_.slot, key.name, info.type, expiry, info.collection, value}, key.digest);
+  if (RequiresFormatLevel5(info)) [[unlikely]] {
+    RequireFormatLevel5();
+  }
+  PutRecord record = MakePutRecord(entry_.slot, key.name, info, value);
+  record.expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
+  writes.AddPut(record, key.digest);
 }
 
 void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
@@ -355,6 +358,16 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
 }
 
 void Transaction::Delete(const Key& key) { PrepareWrite().AddDelete(entry_.slot, key.digest); }
+
+void Transaction::Annotate(std::string_view name, KeyEvent event, CollectionId collection,
+                           bool ends_transaction) {
+  RequireFormatLevel5();
+  PrepareWrite(name.size()).AddAnnotation({entry_.slot, name, event, collection, ends_transaction});
+}
+
+void Transaction::RequireFormatLevel5() {
+  if (!store_.context().is_format_level_5_enabled) entry_.is_aborted = lacks_format_level_5_ = true;
+}
 
 CollectionId Transaction::CreateCollection() {
   return {std::max<uint64_t>(runtime().GetRandom(), 1)};
@@ -439,6 +452,10 @@ Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
 
 Status Transaction::CheckSize() const {
   if (entry_.is_aborted) [[unlikely]] {
+    if (lacks_format_level_5_) {
+      return MakeError(ErrorCode::kUnsupportedVersion,
+                       "the write needs format level 5; finish the upgrade of all nodes first");
+    }
     return MakeError(ErrorCode::kUnavailable,
                      "a role change, a handoff or a key's expiry aborted the request on slot {}",
                      entry_.slot);
@@ -542,8 +559,8 @@ WriteSet& Transaction::PrepareWrite(size_t payload_bytes) {
   return *writes_;
 }
 
-template <typename MemberRecord>
-void Transaction::WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data) {
+template <typename T>
+void Transaction::WriteMember(const T& record, size_t payload_bytes, bool adds_data) {
   WriteSet& writes = PrepareWrite(payload_bytes);
   GrowStagingReservation(payload_bytes);
   // Staged records are shared, and on a replica the transaction holds no exclusive lock.

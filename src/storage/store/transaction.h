@@ -135,7 +135,7 @@ class Transaction {
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
   bool IsModified(const KeyWatch& watch);
 
-  // ---- Keys. An expired key is absent. Every expiry here is a plain deadline.
+  // ---- Keys. An expired key is absent. KeyInfo::expiry is a plain deadline here.
 
   std::optional<KeyInfo> Find(const Key& key);
   // The string or inline collection of an existing key. Valid until the transaction next suspends
@@ -150,6 +150,10 @@ class Transaction {
   // Both require an existing key.
   void SetExpiry(const Key& key, UnixMillis expiry);
   void Delete(const Key& key);
+  // Logs an AnnotationRecord for the writes so far. Below format level 5, it and a Put that needs
+  // that level make CheckSize and Commit fail with kUnsupportedVersion.
+  void Annotate(std::string_view name, KeyEvent event, CollectionId collection,
+                bool ends_transaction);
 
   // An edit that leaves a longer string converts it to a PagedString.
   uint64_t max_unpaged_string_bytes() const;
@@ -216,8 +220,10 @@ class Transaction {
   std::string_view TrackRead(const Key& key, std::string_view value);
   // Reserves the memory for one more record with `payload_bytes` of names and values.
   WriteSet& PrepareWrite(size_t payload_bytes = 0);
-  template <typename MemberRecord>
-  void WriteMember(const MemberRecord& record, size_t payload_bytes, bool adds_data);
+  // Aborts the transaction unless every node can read what it is about to write.
+  void RequireFormatLevel5();
+  template <typename T>
+  void WriteMember(const T& record, size_t payload_bytes, bool adds_data);
   void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
 
@@ -230,6 +236,7 @@ class Transaction {
   uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
   uint64_t refused_staging_bytes_ = 0;
   bool lacks_write_memory_ = false;
+  bool lacks_format_level_5_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
   // On a replica without expiring keys, whose primary does not refresh the logged time.

@@ -30,8 +30,7 @@ const KeyWrite* WriteSet::FindKeyWrite(const KeyDigest& digest) {
 }
 
 void WriteSet::AddPut(const PutRecord& record, const KeyDigest& digest) {
-  key_writes_.push_back({digest, static_cast<uint32_t>(records_.size()),
-                         KeyInfo{record.type, record.expiry, record.collection}});
+  key_writes_.push_back({digest, static_cast<uint32_t>(records_.size()), GetKeyInfo(record)});
   EncodeRecord(record, record.key.size() + record.value.size());
 }
 
@@ -55,6 +54,11 @@ void WriteSet::AddMemberRecord(const FieldRecord& record) {
 void WriteSet::AddMemberRecord(const ScoreRecord& record) {
   CountStagedRecord(record.collection);
   EncodeRecord(record, record.member.size());
+}
+
+void WriteSet::AddMemberRecord(const MemberRecord& record) {
+  CountStagedRecord(record.collection);
+  EncodeRecord(record, record.key.size() + record.value.value_or("").size());
 }
 
 void WriteSet::MoveLastRun(WriteSet& destination) {

@@ -48,6 +48,10 @@ class WriteSet {
   void AddDelete(SlotId slot, const KeyDigest& digest);
   void AddMemberRecord(const FieldRecord& record);
   void AddMemberRecord(const ScoreRecord& record);
+  void AddMemberRecord(const MemberRecord& record);
+  // These change no data. Like key records, they must not follow a run that is moved later.
+  void AddAnnotation(const AnnotationRecord& record) { EncodeRecord(record, record.key.size()); }
+  void AddWatchRecord(const WatchRecord& record) { EncodeRecord(record, record.payload.size()); }
   // Moves the records of the last staged run, which no key record follows, to `destination`.
   void MoveLastRun(WriteSet& destination);
 
@@ -71,5 +75,12 @@ class WriteSet {
 
 // The PutRecord at `offset` of `records`, which this process encoded.
 PutRecord ReadPutRecord(std::string_view records, size_t offset);
+
+// False for the records that the format defines, but that the indexes cannot apply. Nothing writes
+// them, an import refuses them, and a copy that finds one in its log stops.
+inline bool IsApplicable(const Record& record) {
+  return !std::holds_alternative<RangeTombstoneRecord>(record) &&
+         !std::holds_alternative<MemberRecord>(record);
+}
 
 }  // namespace pinkv

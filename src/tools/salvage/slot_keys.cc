@@ -93,8 +93,7 @@ Task<IndexProof> ProveIndex(StorageContext& context, const FileSetEntry& entry, 
 }
 
 IndexEntry DescribePut(const KeyHasher& hasher, const PutRecord& record) {
-  return {.digest = hasher.ComputeDigest(record.key),
-          .info = {record.type, record.expiry, record.collection}};
+  return {.digest = hasher.ComputeDigest(record.key), .info = GetKeyInfo(record)};
 }
 
 }  // namespace

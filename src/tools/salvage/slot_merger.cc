@@ -190,8 +190,7 @@ Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
   } else {
     // The members of a large collection do not depend on the record of its key.
     if (!record) key.source_index = 0;
-    KeyInfo info =
-        record ? KeyInfo{record->type, record->expiry, record->collection} : key.entry->info;
+    KeyInfo info = record ? GetKeyInfo(*record) : key.entry->info;
     if (info.collection != CollectionId{} && !co_await MergeCollection(key, info)) {
       record.reset();
       info.collection = {};
@@ -354,11 +353,7 @@ Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& ver
 void SlotMerger::WriteLossMarker(const KeyState& key, KeyInfo info) {
   const IndexEntry& entry = key.entry.value();
   const std::string name = key.name.value_or("");
-  const PutRecord marker{.slot = slot_,
-                         .key = name,
-                         .type = info.type,
-                         .expiry = info.expiry,
-                         .collection = info.collection};
+  const PutRecord marker = MakePutRecord(slot_, name, info);
   // The count of an inline collection.
   const bool keeps_count = key.is_entry_final && info.type == entry.info.type;
   sorter_.Add(marker, entry.digest, /*is_lost=*/true, keeps_count ? entry.member_count : 0);

@@ -4,8 +4,12 @@ namespace pinkv {
 namespace {
 
 ExpectedKey CopyRecord(const PutRecord& record) {
-  return {record.type, record.expiry, record.collection, std::string(record.key),
-          std::string(record.value)};
+  return {record.type,
+          record.expiry,
+          record.collection,
+          std::string(record.key),
+          std::string(record.value),
+          record.field_deadlines};
 }
 
 }  // namespace
@@ -35,8 +39,9 @@ KeyId IndexFixture::GetKeyId(uint64_t number) const {
 }
 
 void IndexFixture::Put(uint64_t number, size_t value_size, const KeyInfo& info) {
-  AppendRecord(open_batch, PutRecord{GetKeyId(number).first, std::to_string(number), info.type,
-                                     info.expiry, info.collection, DrawBytes(value_size)});
+  AppendRecord(open_batch,
+               PutRecord{GetKeyId(number).first, std::to_string(number), info.type, info.expiry,
+                         info.collection, DrawBytes(value_size), info.field_deadlines});
 }
 
 void IndexFixture::Delete(uint64_t number) {
@@ -157,6 +162,7 @@ void IndexFixture::CheckKey(const KeyId& id) {
   const ExpectedKey& expected = applied.keys[id];
   ASSERT_EQ(info->type, expected.type);
   ASSERT_EQ(info->collection, expected.collection);
+  ASSERT_EQ(info->field_deadlines, expected.field_deadlines);
   ASSERT_TRUE(Unwrap(ReadKey(id)) == expected) << "key " << expected.key;
 }
 

@@ -15,6 +15,7 @@ struct ExpectedKey {
   CollectionId collection;
   std::string key;
   std::string value;
+  FieldDeadlines field_deadlines{};
 
   bool operator==(const ExpectedKey&) const = default;
 };

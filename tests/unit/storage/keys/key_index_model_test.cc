@@ -6,8 +6,9 @@ namespace {
 
 class RandomWorkload : public IndexFixture {
  public:
-  explicit RandomWorkload(uint64_t seed)
+  explicit RandomWorkload(uint64_t seed, bool uses_format_level_5 = false)
       : IndexFixture(seed),
+        uses_format_level_5_(uses_format_level_5),
         key_count_(uint64_t{20} << random.DrawBelow(7)),
         max_value_size_(uint64_t{8} << random.DrawBelow(11)) {}
 
@@ -50,6 +51,14 @@ class RandomWorkload : public IndexFixture {
     return expiries[random.DrawBelow(expiries.size())];
   }
 
+  void DrawLevel5Attributes(KeyInfo& info) {
+    if (random.DrawBool(0.5)) {
+      info.type = static_cast<ValueType>(random.DrawBelow(random.DrawBool(0.5) ? 10 : 256));
+    }
+    if (random.DrawBool(0.3)) info.field_deadlines = {500, DrawExpiry()};
+    if (random.DrawBool(0.1)) info.collection = {1 + random.DrawBelow(100)};
+  }
+
   SlotSet DrawSlots() {
     const auto draw_slot = [&] { return SlotSet(GetKeyId(random.DrawBits()).first); };
     return draw_slot() | draw_slot();
@@ -60,7 +69,8 @@ class RandomWorkload : public IndexFixture {
       const uint64_t choice = random.DrawBelow(1000);
       const uint64_t number = DrawKeyNumber();
       if (choice < 500) {
-        const KeyInfo info{static_cast<ValueType>(random.DrawBelow(4)), DrawExpiry(), {}};
+        KeyInfo info{static_cast<ValueType>(random.DrawBelow(4)), DrawExpiry(), {}};
+        if (uses_format_level_5_) DrawLevel5Attributes(info);
         Put(number, random.DrawBelow(choice == 0 ? 300'000 : max_value_size_), info);
       } else if (choice < 530) {
         Put(number, 0, {ValueType::kSet, DrawExpiry(), CollectionId{choice}});
@@ -103,6 +113,7 @@ class RandomWorkload : public IndexFixture {
     }
   }
 
+  bool uses_format_level_5_;
   uint64_t key_count_;
   uint64_t max_value_size_;
   SlotSet import_slots_;
@@ -119,6 +130,18 @@ TEST(KeyIndexModelTest, MatchesAMap) {
     compaction_count += workload.CountProbes("key_index.compacted");
   }
   EXPECT_GT(compaction_count, 1000U);
+}
+
+TEST(KeyIndexModelTest, KeepsEveryTypeAndFieldDeadlines) {
+  uint64_t compaction_count = 0;
+  for (uint64_t seed = 0; seed < 15 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomWorkload workload(seed, /*uses_format_level_5=*/true);
+    for (int step = 0; step < 2000 && !HasFailure(); ++step) workload.RunStep();
+    workload.CheckAllKeys();
+    compaction_count += workload.CountProbes("key_index.compacted");
+  }
+  EXPECT_GT(compaction_count, 0U);
 }
 
 }  // namespace

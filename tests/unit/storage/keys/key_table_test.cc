@@ -50,6 +50,38 @@ TEST_P(KeyTableModelTest, MatchesAMapWhileGrowingAndShrinking) {
 INSTANTIATE_TEST_SUITE_P(Masks, KeyTableModelTest,
                          testing::Values(0xffffffff, 0xff000000, 0x3fffffff));
 
+TEST(KeyTableTest, EightTypesWithAnExpiryUseAtMost40BytesPerKey) {
+  constexpr uint64_t kKeyCount = 2'000'000;
+  const auto make_info = [](uint64_t number) {
+    return KeyInfo{.type = static_cast<ValueType>(number % 8), .expiry = 4'000'000'000'000};
+  };
+  EntryPool pool;
+  KeyTable table(pool);
+  for (uint64_t number = 0; number < kKeyCount; ++number) {
+    table.SetInfo(table.FindOrInsert(MakeDigest(number)).first, make_info(number));
+  }
+  EXPECT_LE(pool.memory_bytes(), 40 * kKeyCount);
+  for (uint64_t number = 0; number < 100; ++number) {
+    EXPECT_EQ(table.GetInfo(*table.Find(MakeDigest(number))), make_info(number));
+  }
+}
+
+TEST(KeyEntryTest, ReplacementFlagChangesNoLocation) {
+  KeyEntry entry{};
+  const LogAddress lower_bound{(uint64_t{3} << 44) - 10};
+  for (const LogAddress address : {lower_bound, lower_bound + 20}) {
+    for (const bool replaces_flushed_record : {false, true}) {
+      entry.SetLogLocation(address, replaces_flushed_record);
+      EXPECT_EQ(entry.replaces_flushed_record(), replaces_flushed_record);
+      EXPECT_EQ(entry.location(), ValueLocation(address));
+      EXPECT_EQ(entry.location().GetAddress(lower_bound), address);
+    }
+  }
+  const ValueLocation last(ValueLocation::kSegmentCount - 1, ValueLocation::kMaxOffset);
+  entry.location_bits = last.bits();
+  EXPECT_EQ(entry.location(), last);
+}
+
 TEST(KeyTableTest, UsesAtMost40BytesPerKeyAndReturnsThem) {
   constexpr uint64_t kKeyCount = 2'000'000;
   for (const uint64_t table_count : {68, 16384}) {

@@ -1,0 +1,93 @@
+// Values of format level 5, which the store can hold but no command creates.
+#include <algorithm>
+#include <tuple>
+
+#include "server/commands/inline_collection.h"
+#include "simulation/environment/seeded_random.h"
+#include "unit/server/commands/command_fixture.h"
+
+namespace pinkv {
+namespace {
+
+using namespace std::string_view_literals;
+
+TEST(InlineFieldExpiryTest, FirstExpiryChangesTheVersion) {
+  InlineCollection hash(ValueType::kHash);
+  ASSERT_TRUE(hash.Write({.name = "x", .value = "1"}, /*exists=*/false));
+  ASSERT_TRUE(hash.Write({.name = "y", .value = "2"}, /*exists=*/false));
+  EXPECT_EQ(hash.encoded(), "\x01\x02\x01x\x01\x31\x01y\x01\x32"sv);
+  EXPECT_TRUE(hash.ComputeFieldDeadlines().empty());
+
+  ASSERT_TRUE(hash.Write({.name = "x", .value = "1", .expiry = 300}, /*exists=*/true));
+  EXPECT_EQ(hash.encoded(), "\x02\x02\x01x\x03\xac\x02\x31\x01y\x02\x00\x32"sv);
+  EXPECT_EQ(hash.ComputeFieldDeadlines(), (FieldDeadlines{300, kNoExpiry}));
+  ASSERT_TRUE(hash.Write({.name = "y", .expiry = TagDeadline(500, 3)}, /*exists=*/true));
+  EXPECT_EQ(hash.ComputeFieldDeadlines(), (FieldDeadlines{300, 500}));
+}
+
+TEST(InlineFieldExpiryTest, MatchesAListUpToTheSizeLimit) {
+  using Field = std::tuple<std::string, std::string, UnixMillis>;
+  int refusal_count = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SeededRandom random(seed);
+    InlineCollection hash(ValueType::kHash);
+    std::vector<Field> expected;
+    for (int step = 0; step < 300; ++step) {
+      const std::string name = std::to_string(random.DrawBelow(60));
+      const std::string value(random.DrawBelow(200), 'v');
+      const auto expiry = static_cast<UnixMillis>(random.DrawBool(0.02) ? random.DrawBits() : 0);
+      auto field = std::ranges::find(expected, name, [](const Field& f) { return get<0>(f); });
+      const bool exists = field != expected.end();
+      if (exists) field = expected.erase(field);
+      if (hash.Write({.name = name, .value = value, .expiry = expiry}, exists)) {
+        expected.insert(field, {name, value, expiry});
+        ASSERT_EQ(hash.Find(name)->expiry, expiry);
+      } else {
+        ++refusal_count;
+      }
+      InlineCollection loaded(ValueType::kHash);
+      ASSERT_TRUE(loaded.Load(hash.encoded()));
+      std::vector<Field> fields;
+      loaded.Scan([&](const CollectionMember& member) {
+        fields.emplace_back(member.name, member.value, member.expiry);
+        return true;
+      });
+      ASSERT_EQ(fields, expected) << "seed " << seed << ", step " << step;
+      ASSERT_EQ(loaded.member_count(), expected.size());
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+class Level5ValueTest : public CommandTest {
+ protected:
+  void PutKey(std::string_view name, const KeyInfo& info, std::string_view value) {
+    constexpr SlotId kSlot{7};
+    fixture.store().context().is_format_level_5_enabled = true;
+    const Key key = PrepareKey(fixture.store(), kSlot, name);
+    Transaction transaction(fixture.store(), kSlot, {&key, 1});
+    ASSERT_TRUE(transaction.TryBegin());
+    transaction.Put(key, info, value);
+    ASSERT_TRUE(transaction.Commit());
+  }
+};
+
+TEST_F(Level5ValueTest, CommandsRefuseWhatTheyCannotInterpret) {
+  PutKey("list", {.type = ValueType::kList}, "\x01\x01\x01x");
+  PutKey("unknown", {.type = ValueType{200}}, "\x01\x01\x01x");
+  PutKey("hash", {.type = ValueType::kHash, .field_deadlines = {5, 5}}, "\x02\x01\x01x\x01\x05");
+  CheckScript(R"(
+    type list => +list
+    type unknown => +unknown
+    get list => -WRONGTYPE Operation against a key holding the wrong kind of value
+    dump list => -ERR this version has no commands for a list
+    hget hash x => -ERR this version has no commands for a hash with field deadlines
+    copy hash copy => :1
+    rename copy renamed => +OK
+    hlen renamed => -ERR this version has no commands for a hash with field deadlines
+    del list unknown hash renamed => :4
+  )");
+}
+
+}  // namespace
+}  // namespace pinkv
