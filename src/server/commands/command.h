@@ -38,6 +38,39 @@ struct CommandFlag {
   };
 };
 
+// Further bits of Command::flags: what the server must know to execute a command. COMMAND does not
+// print them.
+struct CommandTrait {
+  // A write that sets, removes or copies a deadline, or calls Transaction::now.
+  static constexpr uint32_t kUsesTime = 1 << 16;
+  // The same, but only with more arguments than its arity requires.
+  static constexpr uint32_t kUsesTimeWithOptions = 1 << 17;
+  // A write whose effect on each key does not depend on its other keys.
+  static constexpr uint32_t kIndependentKeys = 1 << 18;
+  // It may stage members, or the pages of a string. CommandTable::Add sets it for every write
+  // outside the categories @string and @keyspace.
+  static constexpr uint32_t kWritesMembers = 1 << 19;
+  // It usually replaces values without reading them.
+  static constexpr uint32_t kBlindWrite = 1 << 20;
+  // Its arguments after the keys are members or data, which it processes in steps.
+  static constexpr uint32_t kVariadic = 1 << 21;
+  // A server command that processes long arguments in steps.
+  static constexpr uint32_t kLongArguments = 1 << 22;
+  // Executed at once between MULTI and EXEC.
+  static constexpr uint32_t kUnqueued = 1 << 23;
+  // A server command that scripts may call. It does not depend on the user's permissions, and does
+  // not change the connection.
+  static constexpr uint32_t kScriptCallable = 1 << 24;
+  // A server command whose reply makes an enclosing transaction depend on the time.
+  static constexpr uint32_t kReportsTime = 1 << 25;
+  // A server command whose handler finds out whether the request writes.
+  static constexpr uint32_t kConditionalWrite = 1 << 26;
+  // Its first argument is the digest of a script, instead of the source.
+  static constexpr uint32_t kTakesScriptDigest = 1 << 27;
+
+  static constexpr uint32_t kAll = ~(kUsesTime - 1);
+};
+
 // Bits of Command::categories, in the order that COMMAND prints them.
 struct AclCategory {
   enum : uint32_t {
@@ -105,6 +138,9 @@ struct CommandContext {
 using CommandHandler = Task<Status> (*)(CommandContext&);
 
 struct Command {
+  // `flag` is a CommandFlag or a CommandTrait.
+  bool HasFlag(uint32_t flag) const { return (flags & flag) != 0; }
+
   std::string_view name;  // Lower case, with static lifetime. A subcommand is "client|setname".
   int arity = 0;          // Counts the name. Negative: at least that many.
   uint32_t flags = 0;
@@ -117,6 +153,16 @@ struct Command {
   bool reads_values = false;          // A prefetching hint, set by CommandTable::Add.
   uint16_t index = 0;  // Unique in its table, and below CommandTable::command_count().
 };
+
+// Whether an outdated time could make a request of the data command `command` log a wrong result.
+// Any other write at worst changes a key that has expired, which equals not executing it.
+inline bool NeedsClockCheck(const Command& command, Arguments arguments, size_t key_count) {
+  if (!command.HasFlag(CommandFlag::kWrite)) return false;
+  return command.HasFlag(CommandTrait::kUsesTime) ||
+         (command.HasFlag(CommandTrait::kUsesTimeWithOptions) &&
+          std::ssize(arguments) > -command.arity) ||
+         (key_count > 1 && !command.HasFlag(CommandTrait::kIndependentKeys));
+}
 
 // The keys among the arguments of one request.
 class KeyNames {

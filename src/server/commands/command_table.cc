@@ -54,12 +54,16 @@ std::unexpected<Error> MakeUnknownCommandError(Arguments arguments) {
 }
 
 bool ReadsValues(const Command& command) {
-  constexpr std::string_view kBlindWrites[] = {"set",  "setex",  "psetex", "setnx",
-                                               "mset", "msetnx", "msetex"};
   constexpr uint32_t kDataCategories =
       AclCategory::kString | AclCategory::kHash | AclCategory::kSet | AclCategory::kSortedSet;
-  return (command.categories & kDataCategories) != 0 &&
-         std::ranges::count(kBlindWrites, command.name) == 0;
+  return (command.categories & kDataCategories) != 0 && !command.HasFlag(CommandTrait::kBlindWrite);
+}
+
+uint32_t GetImpliedTraits(const Command& command) {
+  const bool is_on_whole_values =
+      (command.categories & (AclCategory::kString | AclCategory::kKeyspace)) != 0;
+  return command.HasFlag(CommandFlag::kWrite) && !is_on_whole_values ? CommandTrait::kWritesMembers
+                                                                     : 0;
 }
 
 }  // namespace
@@ -87,6 +91,7 @@ CommandTable::CommandTable() {
 
 void CommandTable::Add(Command command) {
   command.categories |= GetImpliedCategories(command.flags);
+  command.flags |= GetImpliedTraits(command);
   command.reads_values = ReadsValues(command);
   command.index = command_count_++;
   const std::string_view name = command.name.substr(0, command.name.find('|'));

@@ -180,7 +180,8 @@ Task<Status> HandleRestore(CommandContext& context) {
 
 constexpr Command kCommands[] = {
     {"dump", 2, kSlowRead, kOneKey, 0, HandleDump},
-    {"restore", -4, kSlowInsert, kOneKey, AclCategory::kDangerous, HandleRestore},
+    {"restore", -4, kSlowInsert | CommandTrait::kUsesTime | CommandTrait::kWritesMembers, kOneKey,
+     AclCategory::kDangerous, HandleRestore},
 };
 
 }  // namespace

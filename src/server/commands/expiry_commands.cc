@@ -79,15 +79,19 @@ Task<Status> HandlePersist(CommandContext& context) {
 }
 
 constexpr Command kCommands[] = {
-    {"expire", -3, kFastWrite, kOneKey, 0, Bind<HandleExpire, kRelativeSeconds>},
-    {"pexpire", -3, kFastWrite, kOneKey, 0, Bind<HandleExpire, kRelativeMillis>},
-    {"expireat", -3, kFastWrite, kOneKey, 0, Bind<HandleExpire, kAbsoluteSeconds>},
-    {"pexpireat", -3, kFastWrite, kOneKey, 0, Bind<HandleExpire, kAbsoluteMillis>},
+    {"expire", -3, kFastWrite | CommandTrait::kUsesTime, kOneKey, 0,
+     Bind<HandleExpire, kRelativeSeconds>},
+    {"pexpire", -3, kFastWrite | CommandTrait::kUsesTime, kOneKey, 0,
+     Bind<HandleExpire, kRelativeMillis>},
+    {"expireat", -3, kFastWrite | CommandTrait::kUsesTime, kOneKey, 0,
+     Bind<HandleExpire, kAbsoluteSeconds>},
+    {"pexpireat", -3, kFastWrite | CommandTrait::kUsesTime, kOneKey, 0,
+     Bind<HandleExpire, kAbsoluteMillis>},
     {"ttl", 2, kFastRead, kOneKey, 0, Bind<HandleTtl, kRelativeSeconds>},
     {"pttl", 2, kFastRead, kOneKey, 0, Bind<HandleTtl, kRelativeMillis>},
     {"expiretime", 2, kFastRead, kOneKey, 0, Bind<HandleTtl, kAbsoluteSeconds>},
     {"pexpiretime", 2, kFastRead, kOneKey, 0, Bind<HandleTtl, kAbsoluteMillis>},
-    {"persist", 2, kFastWrite, kOneKey, 0, HandlePersist},
+    {"persist", 2, kFastWrite | CommandTrait::kUsesTime, kOneKey, 0, HandlePersist},
 };
 
 }  // namespace

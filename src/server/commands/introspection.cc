@@ -60,7 +60,8 @@ void WriteDescription(ReplyWriter& reply, const Command& command,
   reply.WriteArrayHeader(10);
   reply.WriteBulkString(command.name);
   reply.WriteInteger(command.arity);
-  WriteBitNames(reply, command.flags | (has_count ? kMovableKeysFlag : 0), kFlagNames);
+  WriteBitNames(reply, (command.flags & ~CommandTrait::kAll) | (has_count ? kMovableKeysFlag : 0),
+                kFlagNames);
   reply.WriteInteger(keys.first);
   reply.WriteInteger(keys.last);
   reply.WriteInteger(has_range ? keys.step : 0);

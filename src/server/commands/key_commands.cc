@@ -204,14 +204,14 @@ Task<Status> HandleMemoryUsage(CommandContext& context) {
 constexpr KeyPositions kSubcommandKey{2, 2};
 
 constexpr Command kCommands[] = {
-    {"del", -2, kSlowWrite, kAllKeys, 0, HandleDelete},
-    {"unlink", -2, kFastWrite, kAllKeys, 0, HandleDelete},
+    {"del", -2, kSlowWrite | CommandTrait::kIndependentKeys, kAllKeys, 0, HandleDelete},
+    {"unlink", -2, kFastWrite | CommandTrait::kIndependentKeys, kAllKeys, 0, HandleDelete},
     {"exists", -2, kFastRead, kAllKeys, 0, HandleExists},
     {"touch", -2, kFastRead, kAllKeys, 0, HandleExists},
     {"type", 2, kFastRead, kOneKey, 0, HandleType},
     {"rename", 3, kSlowWrite, kTwoKeys, 0, Bind<HandleRename, /*replaces=*/true>},
     {"renamenx", 3, kFastWrite, kTwoKeys, 0, Bind<HandleRename, /*replaces=*/false>},
-    {"copy", -3, kSlowInsert, kTwoKeys, 0, HandleCopy},
+    {"copy", -3, kSlowInsert | CommandTrait::kWritesMembers, kTwoKeys, 0, HandleCopy},
     {"memory|usage", -3, kSlowRead, kSubcommandKey, 0, HandleMemoryUsage},
     {"object|encoding", 3, kSlowRead, kSubcommandKey, 0, HandleObjectEncoding},
     {"object|refcount", 3, kSlowRead, kSubcommandKey, 0, HandleObjectReferenceCount},

@@ -68,12 +68,14 @@ Task<Status> HandlePop(CommandContext& context) {
 }
 
 constexpr Command kCommands[] = {
-    {"sadd", -3, kFastInsert, kOneKey, 0, HandleAdd, kMemberAfterKey},
-    {"srem", -3, kFastWrite, kOneKey, 0, Bind<HandleMemberRemoval, kSet>, kMemberAfterKey},
+    {"sadd", -3, kFastInsert | CommandTrait::kVariadic, kOneKey, 0, HandleAdd, kMemberAfterKey},
+    {"srem", -3, kFastWrite | CommandTrait::kVariadic, kOneKey, 0, Bind<HandleMemberRemoval, kSet>,
+     kMemberAfterKey},
     {"smove", 4, kFastWrite, kTwoKeys, 0, HandleMove},
     {"spop", -2, kFastWrite, kOneKey, 0, HandlePop},
     {"sismember", 3, kFastRead, kOneKey, 0, Bind<HandleMemberLookup, kSet>, kMemberAfterKey},
-    {"smismember", -3, kFastRead, kOneKey, 0, Bind<HandleMultiMemberLookup, kSet>},
+    {"smismember", -3, kFastRead | CommandTrait::kVariadic, kOneKey, 0,
+     Bind<HandleMultiMemberLookup, kSet>},
     {"scard", 2, kFastRead, kOneKey, 0, Bind<HandleMemberCount, kSet>},
     {"smembers", 2, kSlowRead, kOneKey, 0, Bind<HandleAllMembers, kSet, MemberParts::kName>},
     {"srandmember", -2, kSlowRead, kOneKey, 0, Bind<HandleRandomMembers, kSet>},

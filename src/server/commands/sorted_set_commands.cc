@@ -181,15 +181,18 @@ constexpr KeyCountErrors kPopKeyCountErrors{kInvalidKeyCountError, kInvalidKeyCo
 constexpr KeyPositions kPopKeys{.count_index = 1, .count_errors = &kPopKeyCountErrors};
 
 constexpr Command kCommands[] = {
-    {"zadd", -4, kFastInsert, kOneKey, 0, Bind<HandleAdd, /*increments=*/false>, kMemberAfterScore},
+    {"zadd", -4, kFastInsert | CommandTrait::kVariadic, kOneKey, 0,
+     Bind<HandleAdd, /*increments=*/false>, kMemberAfterScore},
     {"zincrby", 4, kFastInsert, kOneKey, 0, Bind<HandleAdd, /*increments=*/true>,
      kMemberAfterScore},
-    {"zrem", -3, kFastWrite, kOneKey, 0, Bind<HandleMemberRemoval, kSortedSet>, kMemberAfterKey},
+    {"zrem", -3, kFastWrite | CommandTrait::kVariadic, kOneKey, 0,
+     Bind<HandleMemberRemoval, kSortedSet>, kMemberAfterKey},
     {"zpopmin", -2, kFastWrite, kOneKey, 0, Bind<HandlePop, kAscending>},
     {"zpopmax", -2, kFastWrite, kOneKey, 0, Bind<HandlePop, kDescending>},
     {"zmpop", -4, kSlowWrite, kPopKeys, 0, HandleMultiPop},
     {"zscore", 3, kFastRead, kOneKey, 0, Bind<HandleMemberLookup, kSortedSet>, kMemberAfterKey},
-    {"zmscore", -3, kFastRead, kOneKey, 0, Bind<HandleMultiMemberLookup, kSortedSet>},
+    {"zmscore", -3, kFastRead | CommandTrait::kVariadic, kOneKey, 0,
+     Bind<HandleMultiMemberLookup, kSortedSet>},
     {"zcard", 2, kFastRead, kOneKey, 0, Bind<HandleMemberCount, kSortedSet>},
     {"zrank", -3, kFastRead, kOneKey, 0, Bind<HandleRank, kAscending>, kRankOfMember},
     {"zrevrank", -3, kFastRead, kOneKey, 0, Bind<HandleRank, kDescending>, kRankOfMember},

@@ -152,9 +152,9 @@ constexpr Command kCommands[] = {
     {"incrby", 3, kFastInsert, kOneKey, 0, Bind<HandleIncrement, 1>},
     {"decrby", 3, kFastInsert, kOneKey, 0, Bind<HandleIncrement, -1>},
     {"incrbyfloat", 3, kFastInsert, kOneKey, 0, HandleIncrementByFloat},
-    {"append", 3, kFastInsert, kOneKey, 0, HandleAppend},
+    {"append", 3, kFastInsert | CommandTrait::kWritesMembers, kOneKey, 0, HandleAppend},
     {"strlen", 2, kFastRead, kOneKey, 0, HandleStringLength},
-    {"setrange", 4, kSlowInsert, kOneKey, 0, HandleSetRange},
+    {"setrange", 4, kSlowInsert | CommandTrait::kWritesMembers, kOneKey, 0, HandleSetRange},
     {"getrange", 4, kSlowRead, kOneKey, 0, HandleGetRange},
     {"substr", 4, kSlowRead, kOneKey, 0, HandleGetRange},
 };

@@ -8,7 +8,7 @@
 #include "runtime/pacing/input_tick.h"
 #include "server/connection/connection_guards.h"
 #include "server/connection/multi_commands.h"
-#include "server/connection/request_execution.h"
+#include "server/connection/request_dispatch.h"
 #include "server/connection/script_commands.h"
 
 namespace pinkv {
@@ -230,8 +230,8 @@ class RequestPipeline {
   void SampleSlot(const Request& request, const ReplyCondition& condition, uint32_t weight,
                   MonotonicTime start_time, size_t reply_bytes) {
     const bool has_keys = !request.keys.empty();
-    const bool is_exec = condition.kind != ReplyCondition::kNone && request.command->name == "exec";
-    if (!has_keys && !is_exec) return;
+    // EXEC has the slot of its block.
+    if (!has_keys && (condition.kind == ReplyCondition::kNone || !condition.has_slot)) return;
     port_.statistics.AddSlotUsage(has_keys ? request.slot : condition.slot, request.arguments,
                                   weight, runtime_.ReadPreciseTime() - start_time, reply_bytes);
     if (has_keys) port_.statistics.AddKeys(request, weight, runtime_.Now());

@@ -9,11 +9,9 @@
 
 #include "base/condition.h"
 #include "base/memory_quota.h"
-#include "cluster/election/replicator.h"
-#include "cluster/migration/migrator.h"
 #include "server/connection/login_throttle.h"
 #include "server/connection/node_security.h"
-#include "storage/store/key_name_cache.h"
+#include "server/execution/served_copy.h"
 
 namespace pinkv {
 
@@ -46,27 +44,6 @@ struct NodeCounters {
   // The writes of running transactions. A request is in `client_memory` meanwhile.
   MemoryQuota write_memory{kMinWriteMemoryBytes};
   LoginThrottle login_throttle;
-};
-
-// The shard copy behind a client port.
-struct ServedCopy {
-  ShardId shard;
-  CopyId id;
-  Store& store;
-  Replicator& replicator;
-  Migrator& migrator;
-  bool is_stopping = false;                        // Replica reads are redirected.
-  MonotonicTime stop_time = MonotonicTime::min();  // When is_stopping was set.
-  uint64_t request_count = 0;
-  // Write requests, whatever their outcome. The difference is executing or waiting to.
-  uint64_t started_write_count = 0;
-  uint64_t finished_write_count = 0;
-  uint64_t time_dependent_write_count = 0;  // The unfinished ones with NeedsClockCheck.
-  uint64_t unchecked_request_count = 0;     // Admitted as primary without a clock check.
-  Status connection_refusal{};              // The latest one, until MonitorWrites takes it.
-  // Write transactions by slot, modulo 2^32.
-  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
-  std::unique_ptr<KeyNameCache> key_names{};  // Null until the first scan.
 };
 
 // Executes `PINKV arguments...`. The result is JSON, sent as a bulk string; an error is sent as

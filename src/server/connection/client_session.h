@@ -13,13 +13,13 @@
 #include "server/connection/reply_queue.h"
 #include "server/connection/request_batch.h"
 #include "server/connection/request_prefetcher.h"
-#include "server/connection/request_router.h"
 #include "server/connection/request_statistics.h"
 #include "server/connection/server_command.h"
 #include "server/connection/slow_log.h"
+#include "server/connection/topology_cache.h"
+#include "server/execution/request_executor.h"
 #include "server/scripting/script_engine.h"
 #include "storage/store/key_watch.h"
-#include "storage/store/uncommitted_member_limiter.h"
 
 namespace pinkv {
 
@@ -27,11 +27,8 @@ struct ClientSession;
 
 // Shared by the connections of one port, and outlives them.
 struct ClientPort {
-  explicit ClientPort(ClientContext& context) : context(context), router(context) {
-    if (Store* store = FindStore()) {
-      stager.emplace(context.runtime, *store, request_group);
-      staging_limiter = std::make_unique<UncommittedMemberLimiter>(context.runtime, *store);
-    }
+  explicit ClientPort(ClientContext& context) : context(context) {
+    if (Store* store = FindStore()) stager.emplace(context.runtime, *store, request_group);
   }
 
   // Null on the seed port.
@@ -45,7 +42,8 @@ struct ClientPort {
 
   ClientContext& context;
   const ServerCommandTable commands;
-  RequestRouter router;
+  RequestRouter router{context.runtime, context.cluster, context.endpoint, context.copy};
+  TopologyCache topology_cache{context, router};
   // Set if the copy had its data when the port opened, so that clients may have known it before.
   const std::optional<MonotonicTime> reopening_time =
       FindStore() != nullptr && FindStore()->state() == StoreState::kComplete
@@ -54,9 +52,6 @@ struct ClientPort {
   SlowLog slow_log;
   ScriptEngine scripts{context.runtime, commands, context.counters.client_memory,
                        context.script_closing_scope};
-  // Held by the one request that polls for the end of that delay.
-  Semaphore key_count_poller{context.runtime, 1};
-  Semaphore rotation_poller{context.runtime, 1};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
   size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.
@@ -75,8 +70,8 @@ struct ClientPort {
   // See RunAsDiscovery.
   SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
   RequestListPool request_lists;
-  std::optional<RequestPrefetcher> stager;                    // Absent on the seed port.
-  std::unique_ptr<UncommittedMemberLimiter> staging_limiter;  // Null on the seed port.
+  std::optional<RequestPrefetcher> stager;  // Absent on the seed port.
+  RequestExecutor executor{context.runtime, router, context.copy, context.counters.write_memory};
 };
 
 // The commands between MULTI and EXEC.
@@ -98,18 +93,7 @@ struct MultiBlock {
   bool is_aborted = false;  // See ReplacesRefusalWithNull.
 };
 
-// Applies to the requests that have been received so far, and is reset when more arrive.
-struct RoutingState {
-  ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
-  // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
-  // the input of a refused pipeline drains.
-  MonotonicTime deadline = kNoDeadline;
-  // Set once a replica has sent its time since the requests arrived: the copy's
-  // unchecked_request_count when that was requested. See WaitForClockCheck.
-  std::optional<uint64_t> clock_check_version;
-};
-
-struct ClientSession {
+struct ClientSession final : ClientState {
   ClientSession(ClientPort& port, Socket& socket, uint64_t id)
       : port(port),
         socket(socket),
@@ -121,15 +105,19 @@ struct ClientSession {
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() { port.sessions.erase(id); }
 
+  const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const override {
+    return replies.FindRefusal(slot, role);
+  }
+  void RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
+                     bool starts_draining) override;
+  bool HasBarrierBefore(Epoch epoch) const override { return replies.HasBarrierBefore(epoch); }
+  Task<> WaitForEarlierReplies() override { return replies.WaitUntilEmpty(); }
+
   ClientPort& port;
   Socket& socket;
   ReplyQueue replies;
   Protocol protocol = Protocol::kResp2;
-  bool allows_replica_reads = false;
-  // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
-  bool is_write_admitted = false;
   AccessControl access{port.context.node.security, port.context.runtime.Now()};
-  RoutingState routing;
   // Cancels the running request, if that is safe, and routes it again.
   std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.

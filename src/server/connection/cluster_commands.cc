@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxUnpacedRangeCount = 512;
 
 const Topology& GetTopology(const ServerRequest& request) {
-  return request.session.port.router.GetTopology();
+  return request.session.port.topology_cache.GetTopology();
 }
 
 bool IsOwnCopy(const ClientContext& context, const Member& member) {
@@ -286,7 +286,7 @@ constexpr ServerCommand kCommands[] = {
     {"cluster|info", 2, kAnyRoleFlags, 0, HandleInfo},
     {"cluster|myid", 2, kAnyRoleFlags, 0, HandleMyId},
     {"cluster|myshardid", 2, kAnyRoleFlags, 0, HandleMyShardId},
-    {"cluster|keyslot", 3, kAnyRoleFlags, 0, HandleKeySlot},
+    {"cluster|keyslot", 3, kAnyRoleFlags | CommandTrait::kScriptCallable, 0, HandleKeySlot},
 };
 
 }  // namespace

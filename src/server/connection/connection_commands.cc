@@ -167,16 +167,18 @@ constexpr uint32_t kCredentialFlags = kHandshakeFlags | CommandFlag::kSkipSlowLo
 constexpr uint32_t kCategory = AclCategory::kConnection;
 
 constexpr ServerCommand kCommands[] = {
-    {"ping", -1, CommandFlag::kFast, kCategory, HandlePing},
-    {"echo", 2, kFastFlags, kCategory, HandleEcho},
+    {"ping", -1, CommandFlag::kFast | CommandTrait::kLongArguments | CommandTrait::kScriptCallable,
+     kCategory, HandlePing},
+    {"echo", 2, kFastFlags | CommandTrait::kLongArguments | CommandTrait::kScriptCallable,
+     kCategory, HandleEcho},
     {"auth", -2, kCredentialFlags, kCategory, HandleAuth},
     {"hello", -1, kCredentialFlags | CommandFlag::kNoMulti, kCategory, HandleHello},
     {"nodeauth|challenge", 3, kCredentialFlags | CommandFlag::kNoMulti, kCategory,
      HandleNodeChallenge},
     {"nodeauth|proof", 3, kCredentialFlags | CommandFlag::kNoMulti, kCategory, HandleNodeProof},
     {"acl|whoami", 2, kAnyRoleFlags | CommandFlag::kNoScript, 0, HandleWhoAmI},
-    {"quit", -1, kHandshakeFlags, kCategory, HandleQuit},
-    {"reset", 1, kHandshakeFlags, kCategory, HandleReset},
+    {"quit", -1, kHandshakeFlags | CommandTrait::kUnqueued, kCategory, HandleQuit},
+    {"reset", 1, kHandshakeFlags | CommandTrait::kUnqueued, kCategory, HandleReset},
     {"select", 2, kFastFlags, kCategory, HandleSelect},
     {"readonly", 1, kFastFlags, kCategory, HandleReadMode<true>},
     {"readwrite", 1, kFastFlags, kCategory, HandleReadMode<false>},

@@ -16,8 +16,8 @@ constexpr Duration kHttpLogInterval = 1min;
 
 bool MayWrite(const ClientSession& session) {
   const Command& command = *session.last_command;
-  return (command.flags & CommandFlag::kWrite) != 0 ||
-         ((command.name == "exec" || command.name == "pinkv") && session.may_request_write);
+  return command.HasFlag(CommandFlag::kWrite) ||
+         (command.HasFlag(CommandTrait::kConditionalWrite) && session.may_request_write);
 }
 
 }  // namespace

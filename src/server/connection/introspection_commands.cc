@@ -133,7 +133,7 @@ constexpr ServerCommand kCommands[] = {
     {"command", -1, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleInfo>},
     {"command|info", -2, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleInfo>},
     {"command|list", -2, kAnyRoleFlags, kCategory, HandleList},
-    {"command|getkeys", -3, kAnyRoleFlags, kCategory, HandleGetKeys},
+    {"command|getkeys", -3, kAnyRoleFlags | CommandTrait::kVariadic, kCategory, HandleGetKeys},
     {"command|count", 2, kAnyRoleFlags, kCategory, HandleCount},
     {"command|docs", -2, kAnyRoleFlags, kCategory, RunAsDiscovery<HandleDocs>},
 };

@@ -136,10 +136,14 @@ constexpr ServerCommand kCommands[] = {
     {"slowlog|get", -2, kAdminFlags, 0, HandleSlowLogGet},
     {"slowlog|len", 2, kAdminFlags, 0, HandleSlowLogLength},
     {"slowlog|reset", 2, kAdminFlags, 0, HandleSlowLogReset},
-    {"time", 1, kAnyRoleFlags | CommandFlag::kFast, 0, HandleTime},
+    {"time", 1,
+     kAnyRoleFlags | CommandFlag::kFast | CommandTrait::kScriptCallable |
+         CommandTrait::kReportsTime,
+     0, HandleTime},
     {"pinkv", -2,
-     kAdminFlags | CommandFlag::kNoScript | CommandFlag::kNoMulti | CommandFlag::kSkipSlowLog, 0,
-     HandleAdministration},
+     kAdminFlags | CommandFlag::kNoScript | CommandFlag::kNoMulti | CommandFlag::kSkipSlowLog |
+         CommandTrait::kConditionalWrite,
+     0, HandleAdministration},
 };
 
 }  // namespace

@@ -2,10 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <algorithm>
-
 #include "server/commands/errors.h"
-#include "server/connection/request_execution.h"
+#include "server/connection/request_dispatch.h"
 #include "server/connection/script_commands.h"
 
 namespace pinkv {
@@ -13,12 +11,19 @@ namespace {
 
 constexpr size_t kArgumentOverheadBytes = 96;
 constexpr size_t kMaxCopiedArgumentCount = 32768;
-constexpr std::string_view kUnqueuedCommands[] = {"exec", "discard", "quit", "reset"};
 
 // Clients repeat a refused block elsewhere without its WATCH, which would overwrite newer writes.
 // After a null reply the application starts again at WATCH, which gets the refusal instead.
 bool ReplacesRefusalWithNull(const ClientSession& session, const KeyWatch* watch, SlotId slot) {
   return watch != nullptr && slot == session.watched_slot;
+}
+
+// The message of an error is the reply, which is a refusal.
+Task<Status> RequireLocalRoute(ClientSession& session, SlotId slot, bool is_write) {
+  const std::optional<Refusal> refusal =
+      co_await session.port.executor.admission().WaitForRoute(session, slot, is_write);
+  if (refusal) co_return MakeError(ErrorCode::kUnavailable, "{}", refusal->message);
+  co_return {};
 }
 
 // Copies the arguments into the block, and adds the request.
@@ -70,14 +75,12 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
   }
   if (!request.keys.empty()) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
-    if (const auto role = co_await RequireLocalRoute(session, request.slot, is_write); !role) {
-      if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) {
-        co_return std::unexpected(role.error());
-      }
+    if (Status routed = co_await RequireLocalRoute(session, request.slot, is_write); !routed) {
+      if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) co_return routed;
       block.is_aborted = true;
     }
     block.has_write_command |= is_write;
-    if (is_write) block.staging_bytes += PredictStagingBytes(request);
+    block.staging_bytes += PredictStagingBytes(request);
     block.has_script |= IsScriptWithKeys(request);
     block.has_several_slots |= block.slot && block.slot != request.slot;
     block.slot = request.slot;
@@ -116,8 +119,7 @@ Task<Status> HandleExec(ServerRequest& request) {
     request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
     if (ReplacesRefusalWithNull(session, watch.get(), block->slot.value_or(session.watched_slot))) {
       request.condition.null_reply_protocol = session.protocol;
-      const std::string_view reply = request.reply.GetBytesFrom(0);
-      is_aborted = reply.starts_with("-MOVED ") || reply.starts_with("-TRYAGAIN ");
+      is_aborted = request.condition.outcome == ReplyCondition::kRefusal;
     }
   }
   if (is_aborted) {
@@ -168,9 +170,11 @@ constexpr uint32_t kCategory = AclCategory::kTransaction;
 
 constexpr ServerCommand kCommands[] = {
     {"multi", 1, kFlags | CommandFlag::kNoMulti, kCategory, HandleMulti},
-    {"exec", 1, kExecFlags, kCategory, HandleExec},
-    {"discard", 1, kFlags, kCategory, HandleDiscard},
-    {"watch", -2, kFlags | CommandFlag::kNoMulti, kCategory, HandleWatch, kAllKeys},
+    {"exec", 1, kExecFlags | CommandTrait::kUnqueued | CommandTrait::kConditionalWrite, kCategory,
+     HandleExec},
+    {"discard", 1, kFlags | CommandTrait::kUnqueued, kCategory, HandleDiscard},
+    {"watch", -2, kFlags | CommandFlag::kNoMulti | CommandTrait::kLongArguments, kCategory,
+     HandleWatch, kAllKeys},
     {"unwatch", 1, kFlags, kCategory, HandleUnwatch},
 };
 
@@ -178,7 +182,7 @@ constexpr ServerCommand kCommands[] = {
 
 Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
-  if (std::ranges::count(kUnqueuedCommands, request.command->name) > 0) {
+  if (request.command->HasFlag(CommandTrait::kUnqueued)) {
     co_return co_await ExecuteRequest(session, request, reply);
   }
   if (const Status status = co_await QueueRequest(session, request)) {

@@ -55,12 +55,40 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
   if (condition.kind != ReplyCondition::kNone) {
     barrier_end_number_ = finished_reply_count_;
     last_barrier_epoch_ = condition.barrier.epoch;
-    if (condition.kind == ReplyCondition::kWrite) write_end_number_ = finished_reply_count_;
+  }
+  if (condition.kind == ReplyCondition::kWrite) {
+    write_end_number_ = finished_reply_count_;
+    last_write_address_ = condition.barrier.address;
   }
   writer_reservation_.Resize(0);
   ChargeOutput();
   if (sent_reply_count_ > 0) DiscardSentReplies();
   finished_.NotifyAll();
+}
+
+void ReplyQueue::AddPush(std::string_view message) {
+  if (is_closed_) return;
+  // Pausing the client's requests would not slow down the senders of its pushes.
+  const size_t unread_bytes = push_bytes_ + socket_.queued_output_bytes();
+  if (unread_bytes > GetUnreadOutputLimit()) {
+    LogWarning("closing the connection of client {}, which has not read {} bytes of pushes",
+               socket_.GetPeerEndpoint().ToString(), unread_bytes);
+    return Close();
+  }
+  const uint64_t reply_count = finished_reply_count_ + (has_writer_ ? 1 : 0);
+  if (pushes_.empty() || pushes_.back().reply_count < reply_count)
+    pushes_.push_back({.reply_count = reply_count});
+  pushes_.back().bytes += message;
+  push_bytes_ += message.size();
+  ChargeOutput();
+  finished_.NotifyAll();
+}
+
+void ReplyQueue::SendDuePushes() {
+  socket_.Send(pushes_.front().bytes);
+  push_bytes_ -= pushes_.front().bytes.size();
+  pushes_.pop_front();
+  ChargeOutput();
 }
 
 void ReplyQueue::AddLatencySample(const LatencySample& sample) {
@@ -75,11 +103,10 @@ void ReplyQueue::RecordLatencies(size_t count) {
   if (samples_.empty() && samples_.capacity() > kMaxRetainedSampleCount) samples_.shrink_to_fit();
 }
 
-void ReplyQueue::RecordRefusal(std::optional<SlotId> slot, std::string message,
-                               bool starts_draining) {
+void ReplyQueue::RecordRefusal(std::optional<SlotId> slot, Refusal refusal, bool starts_draining) {
   // A seed port executes no request on a slot.
   if (context_.copy == nullptr) return;
-  refusals_.AddRefusal(slot, std::move(message), finished_reply_count_, starts_draining);
+  refusals_.AddRefusal(slot, std::move(refusal), finished_reply_count_, starts_draining);
 }
 
 void ReplyQueue::BeginReceive() {
@@ -96,7 +123,7 @@ bool ReplyQueue::IsNextReplyHeld() const {
   return held_reply_number_ == CountSentReplies() && context_.runtime.Now() < hold_deadline_;
 }
 
-const std::string* ReplyQueue::FindRefusalOfHeldReply(size_t offset) const {
+const Refusal* ReplyQueue::FindRefusalOfHeldReply(size_t offset) const {
   if (refusals_.empty()) [[likely]]
     return nullptr;
   const ReplyCondition& condition = replies_[sent_reply_count_ + offset].condition;
@@ -125,7 +152,7 @@ void ReplyQueue::ChargeOutput() {
   const size_t queued_bytes = socket_.queued_output_bytes();
   peak_queued_bytes_ = queued_bytes == 0 ? 0 : std::max(peak_queued_bytes_, queued_bytes);
   const size_t socket_bytes = std::max(queued_bytes, std::min(peak_queued_bytes_, kMaxHeldBytes));
-  output_reservation_.Resize(finished_size_ + socket_bytes);
+  output_reservation_.Resize(finished_size_ + push_bytes_ + socket_bytes);
 }
 
 bool ReplyQueue::IsClientMemoryScarce() const {
@@ -187,6 +214,10 @@ Task<> ReplyQueue::SendUntilClosed() {
     if (refusals_.is_draining()) [[unlikely]]
       co_await WaitUntilInputIsDrained();
     SendPassedReplies();
+    if (IsPushDue()) [[unlikely]] {
+      SendDuePushes();
+      continue;
+    }
     if (reply_count() == 0) {
       if (is_closed_) co_return;
       routing_deadline_ = kNoDeadline;
@@ -202,8 +233,8 @@ Task<> ReplyQueue::SendUntilClosed() {
       router_.RecordRedirect();
       continue;
     }
-    if (const std::string* message = FindRefusalOfHeldReply(0)) [[unlikely]] {
-      co_await RefuseFirstReply(*message);
+    if (const Refusal* refusal = FindRefusalOfHeldReply(0)) [[unlikely]] {
+      co_await RefuseFirstReply(refusal->message);
       continue;
     }
     const HeldReply reply = replies_[sent_reply_count_];
@@ -242,7 +273,8 @@ void ReplyQueue::SendPassedReplies() {
   size_t sample_count = 0;
   for (; sent_reply_count_ < replies_.size(); ++sent_reply_count_) {
     const auto& [condition, reply_size, is_sampled] = replies_[sent_reply_count_];
-    if (reply_size > kMaxHeldBytes || IsNextReplyHeld() || FindRefusalOfHeldReply(0)) break;
+    if (reply_size > kMaxHeldBytes || IsPushDue() || IsNextReplyHeld() || FindRefusalOfHeldReply(0))
+      break;
     if (condition.kind != ReplyCondition::kNone &&
         context_.copy->replicator.GetBarrierState(condition.barrier) != BarrierState::kPassed) {
       break;
@@ -289,7 +321,7 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   while (write_end_number_ <= CountSentReplies()) {
     const Route route = router_.FindRoute(slot);
     if (route.IsKnown() || context_.runtime.Now() >= routing_deadline_) {
-      refusals_.AddRefusalOfHeldReplies(slot, FormatRouteError(route, slot), finished_reply_count_);
+      refusals_.AddRefusalOfHeldReplies(slot, MakeRouteRefusal(route, slot), finished_reply_count_);
       co_return true;
     }
     co_await router_.changed().Wait(routing_deadline_);

@@ -4,16 +4,21 @@
 //   - Replies reach the socket in request order, each only after its barrier has passed.
 //   - Nothing is sent for a write whose outcome is unknown, or for any later request.
 //   - A read whose barrier failed is refused by the rule in pipeline_refusals.h.
+//   - A push follows the reply of every request that began to execute before it was added. So an
+//     invalidation cannot overtake the value that it invalidates.
 #pragma once
 
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "runtime/async/network.h"
-#include "server/connection/pipeline_refusals.h"
-#include "server/connection/request_router.h"
+#include "server/connection/client_context.h"
 #include "server/connection/request_statistics.h"
+#include "server/execution/pipeline_refusals.h"
+#include "server/execution/request.h"
+#include "server/execution/request_router.h"
 #include "server/resp/reply_writer.h"
 
 namespace pinkv {
@@ -27,17 +32,6 @@ inline constexpr Duration kOutputTimeout = 60s;
 
 // Fails if the connection is broken, or if the client reads nothing for kOutputTimeout.
 Task<Status> WaitForClientToRead(Runtime& runtime, Socket& socket, size_t max_queued_bytes);
-
-struct ReplyCondition {
-  enum Kind : uint8_t { kNone, kRead, kWrite };
-
-  ReplyBarrier barrier;
-  SlotId slot;
-  Kind kind = kNone;
-  bool has_slot = true;  // False for a request on the whole shard, which has no redirect.
-  // Set for an EXEC that replies with null in this protocol instead of a retryable error.
-  std::optional<Protocol> null_reply_protocol{};
-};
 
 class ReplyQueue {
  public:
@@ -54,17 +48,21 @@ class ReplyQueue {
   // Records the latency of the last finished reply once it is sent. Call it before suspending.
   void AddLatencySample(const LatencySample& sample);
 
-  // Records that the running request gets the retryable error `message`. See PipelineRefusals.
-  void RecordRefusal(std::optional<SlotId> slot, std::string message, bool starts_draining = false);
+  // Queues a message that answers no request, encoded in the connection's protocol. A client that
+  // reads its pushes too slowly gets no more, and its connection is closed.
+  void AddPush(std::string_view message);
+
+  // Records that the running request gets `refusal`. See PipelineRefusals.
+  void RecordRefusal(std::optional<SlotId> slot, Refusal refusal, bool starts_draining);
   // The error that the running request must get because an earlier one was refused, or null.
-  const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
+  const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
     return refusals_.empty() ? nullptr : refusals_.FindRefusal(slot, role);
   }
   bool is_draining_input() const { return refusals_.is_draining(); }
   // Called around each wait for input.
   void BeginReceive();
   void EndReceive() { refusals_.EndReceive(); }
-  // While true, the connection executes nothing in `epoch`: an earlier request may yet be refused.
+  // See ClientState.
   bool HasBarrierBefore(Epoch epoch) const {
     return last_barrier_epoch_ < epoch && CountSentReplies() < barrier_end_number_;
   }
@@ -102,7 +100,8 @@ class ReplyQueue {
   }
   // True if no request is executing and the kernel has every reply.
   bool IsIdle() const {
-    return !has_writer_ && reply_count() == 0 && socket_.queued_output_bytes() == 0;
+    return !has_writer_ && reply_count() == 0 && pushes_.empty() &&
+           socket_.queued_output_bytes() == 0;
   }
   size_t held_bytes() const { return finished_size_ - sent_size_; }
   // Includes sent replies, which are not discarded while a request executes.
@@ -127,6 +126,11 @@ class ReplyQueue {
     bool is_sampled = false;
   };
 
+  struct HeldPushes {
+    uint64_t reply_count = 0;  // Of the replies that precede them.
+    std::string bytes;
+  };
+
   static constexpr size_t kMaxHeldReplyCount = 8192;
   static constexpr size_t kMaxHeldBytes = kMiB;
 
@@ -138,8 +142,13 @@ class ReplyQueue {
   bool MustSendBeforeExecuting() const;
   bool IsNextReplyHeld() const;
   // The error that replaces the reply `offset` replies after the first, or null.
-  const std::string* FindRefusalOfHeldReply(size_t offset) const;
-  // Stops at a reply of more than kMaxHeldBytes, which SendLargeReply sends in parts.
+  const Refusal* FindRefusalOfHeldReply(size_t offset) const;
+  bool IsPushDue() const {
+    return !pushes_.empty() && pushes_.front().reply_count == CountSentReplies();
+  }
+  void SendDuePushes();
+  // Stops at a push, and at a reply of more than kMaxHeldBytes, which SendLargeReply sends in
+  // parts.
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);
   void ChargeOutput();
@@ -169,6 +178,8 @@ class ReplyQueue {
   uint64_t total_reply_bytes_ = 0;
   size_t peak_queued_bytes_ = 0;  // Since the socket's queue was last empty.
   std::vector<HeldReply> replies_;
+  std::list<HeldPushes> pushes_;
+  size_t push_bytes_ = 0;
   size_t sent_reply_count_ = 0;
   uint64_t finished_reply_count_ = 0;
   // One past the numbers of the last reply with a barrier, and of the last write.

@@ -26,22 +26,13 @@ constexpr size_t kKeyBytesPerStep = 64 * kKiB;
 constexpr size_t kKeyOverheadBytes = 32;
 constexpr size_t kMaxServerCommandBytes = kMiB;
 
-// Their arguments after the keys are members or data, which they process in steps.
-constexpr std::string_view kVariadicCommands[] = {
-    "hset", "hmset", "hdel",    "hmget", "hgetdel", "sadd",    "srem",       "smismember",
-    "zadd", "zrem",  "zmscore", "eval",  "evalsha", "eval_ro", "evalsha_ro", "command|getkeys"};
-// The other server commands copy, hash or quote their arguments in one step.
-constexpr std::string_view kBulkServerCommands[] = {"echo", "ping", "watch", "script|load"};
-
 Status CheckArgumentLimits(const Command& command, Arguments arguments, size_t key_count) {
-  if (std::ranges::count(kVariadicCommands, command.name) > 0) return {};
+  if (command.HasFlag(CommandTrait::kVariadic)) return {};
   // Each key may have a value or a weight.
   const bool has_pairs = command.keys.step == 2 || command.keys.count_index != 0;
   const size_t operand_count = std::min(arguments.size(), key_count * (has_pairs ? 2 : 1));
   RETURN_IF_ERROR(CheckOptionCount(arguments.size() - operand_count));
-  if (command.handler != nullptr || std::ranges::count(kBulkServerCommands, command.name) > 0) {
-    return {};
-  }
+  if (command.handler != nullptr || command.HasFlag(CommandTrait::kLongArguments)) return {};
   size_t byte_count = 0;
   for (const std::string_view argument : arguments) byte_count += argument.size();
   if (byte_count <= kMaxServerCommandBytes) return {};

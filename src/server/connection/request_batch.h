@@ -8,6 +8,7 @@
 
 #include "runtime/async/executor.h"
 #include "server/commands/command_table.h"
+#include "server/execution/request.h"
 #include "server/resp/request_parser.h"
 
 namespace pinkv {
@@ -18,14 +19,6 @@ inline constexpr std::string_view kCrossSlotError =
 // A request that exceeds either is prepared in steps, and its lists are charged.
 inline constexpr size_t kMaxSmallRequestArgumentCount = 1024;
 inline constexpr size_t kMaxSmallRequestBytes = 256 * kKiB;
-
-// A request with a known command, a valid argument count, and keys in at most one slot.
-struct Request {
-  const Command* command = nullptr;
-  Arguments arguments;
-  std::span<const Key> keys;
-  SlotId slot;  // Meaningful if there are keys.
-};
 
 // Stores requests in contiguous arrays. It does not own the bytes of their arguments.
 class RequestList {

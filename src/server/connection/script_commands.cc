@@ -1,14 +1,9 @@
 #include "server/connection/script_commands.h"
 
-#include <algorithm>
-
 #include "server/commands/arguments.h"
 
 namespace pinkv {
 namespace {
-
-// The other server commands depend on the user's permissions, suspend, or change the connection.
-constexpr std::string_view kPermittedServerCommands[] = {"ping", "echo", "time", "cluster|keyslot"};
 
 ScriptCache& GetScriptCache(ClientSession& session) {
   ExecEffects* effects = session.exec_effects;
@@ -27,8 +22,9 @@ std::shared_ptr<const Script> FindScript(ClientSession& session, std::string_vie
 
 Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& command,
                                      Arguments arguments, ReplyWriter& reply) {
-  if (std::ranges::count(kPermittedServerCommands, command.name) == 0) {
-    co_return reply.WriteError("ERR This command is not allowed from script");
+  if (!command.HasFlag(CommandTrait::kScriptCallable)) {
+    co_return reply.WriteError(
+        fmt::format("ERR This command is not allowed from script: '{}'", command.name));
   }
   ServerRequest request{
       {.command = &command, .arguments = arguments}, session, session.port.context, reply, {}};
@@ -42,7 +38,7 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
   const FixedTimeScope fixed_time(session, transaction);
   ScriptEngine& engine = session.port.scripts;
   std::shared_ptr<const Script> script;
-  if (request.command->name.starts_with("evalsha")) {
+  if (request.command->HasFlag(CommandTrait::kTakesScriptDigest)) {
     script = FindScript(session, request.arguments[1]);
   } else {
     CO_ASSIGN_OR_RETURN(script,
@@ -55,7 +51,7 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
   const auto execute_server_command = [&](const Command& command, Arguments arguments,
                                           ReplyWriter& command_reply) {
     // What the script does with the time may commit only if that time is confirmed.
-    if (transaction != nullptr && command.name == "time") transaction->now();
+    if (transaction != nullptr && command.HasFlag(CommandTrait::kReportsTime)) transaction->now();
     return ExecuteServerCommandForScript(session, command, arguments, command_reply);
   };
   const ScriptContext context{.transaction = transaction,
@@ -128,16 +124,18 @@ constexpr KeyCountErrors kKeyCountErrors{kNotAnIntegerError, "ERR Number of keys
                                          "ERR Number of keys can't be greater than number of args"};
 constexpr KeyPositions kKeys{.count_index = 2, .count_errors = &kKeyCountErrors, .min_count = 0};
 constexpr uint32_t kFlags = CommandFlag::kNoScript | CommandFlag::kStale;
-constexpr uint32_t kWriteFlags = kFlags | CommandFlag::kWrite;
-constexpr uint32_t kReadFlags = kFlags | CommandFlag::kReadOnly;
+constexpr uint32_t kWriteFlags = kFlags | CommandFlag::kWrite | CommandTrait::kVariadic;
+constexpr uint32_t kReadFlags = kFlags | CommandFlag::kReadOnly | CommandTrait::kVariadic;
 constexpr uint32_t kCategory = AclCategory::kScripting;
 
 constexpr ServerCommand kCommands[] = {
     {"eval", -3, kWriteFlags, kCategory, HandleScriptWithoutKeys, kKeys},
-    {"evalsha", -3, kWriteFlags, kCategory, HandleScriptWithoutKeys, kKeys},
+    {"evalsha", -3, kWriteFlags | CommandTrait::kTakesScriptDigest, kCategory,
+     HandleScriptWithoutKeys, kKeys},
     {"eval_ro", -3, kReadFlags, kCategory, HandleScriptWithoutKeys, kKeys},
-    {"evalsha_ro", -3, kReadFlags, kCategory, HandleScriptWithoutKeys, kKeys},
-    {"script|load", 3, kFlags, kCategory, HandleScriptLoad},
+    {"evalsha_ro", -3, kReadFlags | CommandTrait::kTakesScriptDigest, kCategory,
+     HandleScriptWithoutKeys, kKeys},
+    {"script|load", 3, kFlags | CommandTrait::kLongArguments, kCategory, HandleScriptLoad},
     {"script|exists", -3, kFlags, kCategory, HandleScriptExists},
     {"script|flush", -2, kFlags, kCategory, HandleScriptFlush},
     {"script|kill", 2, kFlags | CommandFlag::kAllowBusy, kCategory, HandleScriptKill},

@@ -73,10 +73,10 @@ Task<Status> WriteCachedReply(ServerRequest& request, CachedReply kind, ServerHa
   // It bounds the age of the replication offset in CLUSTER SHARDS.
   constexpr Duration kMaxAge = 100ms;
   Runtime& runtime = request.context.runtime;
-  ReplyCache& cache = request.session.port.router.reply_cache();
-  ReplyCache::Entry& entry = cache.GetEntry(kind, request.reply.is_resp3());
+  ClientPort& port = request.session.port;
+  TopologyCache::Entry& entry = port.topology_cache.GetEntry(kind, request.reply.is_resp3());
   if (!IsWithinExec(request)) co_await WaitForClientMemory(request);
-  const uint64_t version = cache.version();
+  const uint64_t version = port.router.version();
   if (entry.version == version && runtime.Now() < entry.expiry_time) {
     request.reply.WriteEncoded(entry.bytes);
     co_return co_await PaceLoop(request);

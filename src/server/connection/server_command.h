@@ -9,6 +9,7 @@
 #include "server/commands/ready_or_task.h"
 #include "server/connection/reply_queue.h"
 #include "server/connection/request_batch.h"
+#include "server/connection/topology_cache.h"
 
 namespace pinkv {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "server/execution/request_router.h"
 
 namespace pinkv {
 namespace {
@@ -83,12 +84,6 @@ Topology BuildTopology(const ClientContext& context) {
     }
   }
   return topology;
-}
-
-std::optional<ShardId> FindSlotOwner(const ClusterView& view, const ServedCopy& copy, SlotId slot) {
-  if (copy.store.GetSlotAccess(slot) != SlotAccess::kNotOwned) return copy.shard;
-  const std::optional<ShardId> target = copy.migrator.FindHandoffTarget(slot);
-  return target ? target : view.FindSlotOwner(slot);
 }
 
 std::string FormatNodeId(ShardId shard, CopyId copy) {

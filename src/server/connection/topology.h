@@ -22,9 +22,6 @@ using Topology = std::vector<TopologyShard>;
 // The cluster view, corrected by what the port's copy knows of its own shard while it serves.
 Topology BuildTopology(const ClientContext& context);
 
-// The owner according to the log of `copy`, or else according to `view`.
-std::optional<ShardId> FindSlotOwner(const ClusterView& view, const ServedCopy& copy, SlotId slot);
-
 // The seed port appears as a primary without slots, and a copy without a role as a replica.
 inline bool IsReportedAsPrimary(const ClientContext& context) {
   return context.copy == nullptr || context.copy->replicator.role() == ServingRole::kPrimary;

@@ -231,10 +231,13 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   return key;
 }
 
-std::vector<Key> Transaction::ListRequiredKeys() const {
+RestartNeeds Transaction::GetRestartNeeds() const {
+  RestartNeeds needs{.has_time_conflict = HasTimeConflict(),
+                     .needs_primary = entry_.needs_primary,
+                     .staging_bytes = refused_staging_bytes_};
   const AddedKeys* added = entry_.added_keys.get();
-  return added != nullptr && (added->lacks_lock || HasTimeConflict()) ? added->keys
-                                                                      : std::vector<Key>();
+  if (added != nullptr && (added->lacks_lock || needs.has_time_conflict)) needs.keys = added->keys;
+  return needs;
 }
 
 bool Transaction::ConflictsByExpiry(const Key& key, const KeyInfo& info) {

@@ -18,8 +18,10 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.h"
 #include "base/memory_quota.h"
 #include "storage/log/key_info.h"
+#include "storage/store/commit_effect.h"
 #include "storage/store/key_watch.h"
 #include "storage/store/overlay.h"
 #include "storage/store/store.h"
@@ -54,6 +56,18 @@ struct TransactionOutcome {
   // ShardClock::time_version at the start, or 0 if the result does not depend on the agreed time.
   uint64_t time_version = 0;
   UnixMillis valid_until = 0;  // The result is the same at any later time before this one.
+};
+
+// What the next attempt of a failed transaction needs.
+struct RestartNeeds {
+  // After a time conflict, or if AddKey has failed for lack of a lock: the keys to declare.
+  std::vector<Key> keys;
+  // It has used now(), and has added a key that another transaction used after that time.
+  bool has_time_conflict = false;
+  // It failed on a replica, because only the primary can tell whether its keys have expired, or
+  // because it blocked the replica's log for too long.
+  bool needs_primary = false;
+  uint64_t staging_bytes = 0;  // Unless 0, the size that its StagingReservation must cover.
 };
 
 class Transaction {
@@ -91,8 +105,13 @@ class Transaction {
   // From now on `reservation` grows with the staged members. If it cannot, later writes are
   // ignored, and CheckSize and Commit fail with kUnavailable.
   void ChargeStagingTo(StagingReservation& reservation) { staging_reservation_ = &reservation; }
-  // The size that the reservation must cover in the next attempt, or 0 if it was never refused.
-  uint64_t refused_staging_bytes() const { return refused_staging_bytes_; }
+  // Call it instead of a successful Commit.
+  RestartNeeds GetRestartNeeds() const;
+
+  // An effect is dropped with the transaction, unless it is taken after a successful Commit.
+  void AddEffect(CommitEffect effect) { effects_.push_back(std::move(effect)); }
+  bool has_effects() const { return !effects_.empty(); }
+  std::vector<CommitEffect> TakeEffects() { return std::move(effects_); }
 
   SlotId slot() const { return entry_.slot; }
   // Announces calls of AddKey, so that the slot's keys are kept alive for them.
@@ -100,14 +119,6 @@ class Transaction {
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
-  // True if it has used now(), and has added a key that another transaction used after that time.
-  // CheckSize and Commit then fail with kUnavailable.
-  bool HasTimeConflict() const {
-    return entry_.script && depends_on_time_ && entry_.script->follows_later_transaction;
-  }
-  // After a time conflict, or if AddKey has failed for lack of a lock, the keys to declare in the
-  // next attempt. Else empty. Call it instead of Commit.
-  std::vector<Key> ListRequiredKeys() const;
   // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
   // before its use.
   bool HasAmbiguousDigest(std::span<const Key> keys) const;
@@ -115,16 +126,15 @@ class Transaction {
   // of `keys`.
   Task<Status> VerifyKeyNames(std::span<const Key> keys);
 
-  // True if it failed on a replica, because only the primary can tell whether its keys have
-  // expired, or because it blocked the replica's log for too long.
-  bool needs_primary() const { return entry_.needs_primary; }
-
   // Fixed at the start: the time that the primary would log, or a replica's logged time. A call
   // makes the result depend on the time.
   UnixMillis now() {
+    PINKV_CHECK(may_read_time_, "a write that reads the time needs CommandTrait::kUsesTime");
     depends_on_time_ = true;
     return entry_.now;
   }
+  // For a write whose time no other machine has checked. A call of now() is then a bug.
+  void ForbidReadingTime() { may_read_time_ = false; }
   // now(), unless that is unconfirmed or outdated. Unlike now(), it cannot make Commit fail.
   std::optional<UnixMillis> FindStartTime() const {
     if (is_time_outdated_ || time_state_ == TimeState::kUnconfirmed) return std::nullopt;
@@ -192,6 +202,9 @@ class Transaction {
   // Of entry_.now. See ShardClock.
   enum class TimeState : uint8_t { kConfirmed, kProvisional, kUnconfirmed, kRejected };
 
+  bool HasTimeConflict() const {
+    return entry_.script && depends_on_time_ && entry_.script->follows_later_transaction;
+  }
   bool NeedsBatchMemory() const {
     return writes_ &&
            writes_->records().size() >= std::max(kMinPrefaultedBytes, batch_memory_.size());
@@ -242,6 +255,7 @@ class Transaction {
   // On a replica without expiring keys, whose primary does not refresh the logged time.
   bool is_time_outdated_ = false;
   bool depends_on_time_ = false;
+  bool may_read_time_ = true;
   UnixMillis min_deadline_ = kMaxUnixMillis;  // Of the keys that it treated as alive.
   TimeState time_state_ = TimeState::kConfirmed;
   UnixMillis max_time_ = 0;           // If unconfirmed: no later deadline had passed at the start.
@@ -255,6 +269,7 @@ class Transaction {
   KeyDigest read_digest_;
   size_t read_size_ = 0;
   Buffer read_storage_;
+  std::vector<CommitEffect> effects_;
   // For each verified ambiguous digest, the unique digest of the only key that may use it.
   absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
 };

@@ -56,7 +56,7 @@ struct TransactionEntry : IntrusiveListHook {
   SlotId slot;
   TransactionMode mode;
   bool is_aborted = false;     // It keeps its locks until it ends, but cannot commit.
-  bool needs_primary = false;  // See Transaction::needs_primary.
+  bool needs_primary = false;  // See RestartNeeds.
   std::span<const Key> keys;
   UnixMillis now = 0;
   // Cache of the last time at which none of its unexpired keys has expired.

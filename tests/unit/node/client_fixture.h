@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "cluster/placement/initialization.h"
 #include "node/supervision/node.h"
+#include "server/connection/client_session.h"
 #include "server/resp/reply_parser.h"
 #include "simulation/environment/simulated_metadata.h"
 #include "simulation/environment/simulation.h"
@@ -115,6 +116,46 @@ class ClientTest : public testing::Test {
   }
 
   TestClient Connect(const Endpoint& endpoint) { return {simulation_, machine_, endpoint}; }
+
+  // The server's side of the newest connection to `endpoint`, which has had a reply.
+  ClientSession& GetNewestSession(const Endpoint& endpoint) {
+    for (const Node& node : nodes_) {
+      for (const ClientPort* port : node.loops().front()->client_ports) {
+        if (port->context.endpoint == endpoint) return *port->sessions.rbegin()->second;
+      }
+    }
+    std::abort();
+  }
+
+  // Only the client can still reach `host`.
+  void IsolateNode(const std::string& host) {
+    simulation_.network().IsolateHost(host);
+    simulation_.network().UnblockLink(host, "client");
+    simulation_.network().UnblockLink("client", host);
+  }
+
+  // The records of the primary on `host` still reach the replicas, which elect a successor.
+  void BlockAcknowledgements(const std::string& host) {
+    for (const char* other : {"n1", "n2", "n3", "etcd"}) {
+      if (other != host) simulation_.network().BlockLink(other, host);
+    }
+  }
+
+  // Of shard 0.
+  void MovePrimary(const Endpoint& target) {
+    TestClient administrator = Connect({target.host, 7000});
+    administrator.Send("PINKV FAILOVER 0 " + target.host);
+    for (int attempt = 0; GetPrimary() != target; ++attempt) {
+      ASSERT_LT(attempt, 10'000);
+      simulation_.RunFor(1ms);
+    }
+  }
+
+  static Replies ReceiveReplies(TestClient& client, size_t count) {
+    Replies replies(count);
+    for (std::string& reply : replies) reply = client.Receive();
+    return replies;
+  }
 
   NodeSecurity security_;
   Simulation simulation_{1};

@@ -1,6 +1,6 @@
 // No request of a pipeline executes after an earlier one of its slot got a retryable error.
 #include "client_fixture.h"
-#include "server/connection/request_router.h"
+#include "server/execution/request_router.h"
 
 namespace pinkv {
 namespace {
@@ -17,38 +17,9 @@ class RequestOrderTest : public ClientTest {
     primary_ = GetPrimary();
   }
 
-  // The primary's records still reach the replicas, which elect a successor.
-  void BlockAcknowledgements() {
-    for (const char* host : {"n1", "n2", "n3", "etcd"}) {
-      if (host != primary_.host) simulation_.network().BlockLink(host, primary_.host);
-    }
-  }
-
-  // Only the client can still reach `host`.
-  void IsolateNode(const std::string& host) {
-    simulation_.network().IsolateHost(host);
-    simulation_.network().UnblockLink(host, "client");
-    simulation_.network().UnblockLink("client", host);
-  }
-
   void BeginOutage() {
     for (const auto& [host, machine] : node_machines_) IsolateNode(host);
     simulation_.RunFor(3s);
-  }
-
-  void MovePrimary(const Endpoint& target) {
-    TestClient administrator = Connect({target.host, 7000});
-    administrator.Send("PINKV FAILOVER 0 " + target.host);
-    for (int attempt = 0; GetPrimary() != target; ++attempt) {
-      ASSERT_LT(attempt, 10'000);
-      simulation_.RunFor(1ms);
-    }
-  }
-
-  static Replies ReceiveReplies(TestClient& client, size_t count) {
-    Replies replies(count);
-    for (std::string& reply : replies) reply = client.Receive();
-    return replies;
   }
 
   Endpoint primary_;
@@ -58,7 +29,7 @@ TEST_F(RequestOrderTest, CommittedWriteConfirmsTheEarlierReadsOfAFormerPrimary) 
   TestClient client = Connect(primary_);
   ASSERT_EQ(client.Call("SET c 1"), "OK");
   simulation_.RunFor(1s);
-  BlockAcknowledgements();
+  BlockAcknowledgements(primary_.host);
   client.socket().Send("DEL b\r\nGET c\r\nHSET b sku 1\r\nHLEN b\r\n");
   simulation_.RunFor(3s);
   ASSERT_NE(GetPrimary(), primary_);
@@ -69,7 +40,7 @@ TEST_F(RequestOrderTest, CommittedWriteConfirmsTheEarlierReadsOfAFormerPrimary) 
 
 TEST_F(RequestOrderTest, ReadIsNotRefusedBeforeAWriteWithAnUnknownOutcome) {
   TestClient client = Connect(primary_);
-  BlockAcknowledgements();
+  BlockAcknowledgements(primary_.host);
   EXPECT_THAT(client.CallPipeline({"DEL b", "HSET b sku 1"}), Each(kClosed));
   EXPECT_EQ(Connect(GetPrimary()).Call("HLEN b"), "1");
 }

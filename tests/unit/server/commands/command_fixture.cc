@@ -83,6 +83,12 @@ Task<Result<std::string>> CommandTest::RunTransaction(std::vector<Request> reque
   ReplyWriter reply(output, protocol, &reservation);
   reply.WriteArrayHeader(requests.size());
   Transaction transaction(fixture.store(), kSlot, keys, mode);
+  // As in the executor, so that every test of a write also checks its time trait.
+  if (requests.size() == 1 && mode == TransactionMode::kReadWrite &&
+      !NeedsClockCheck(*resolved_requests[0].command, resolved_requests[0].arguments,
+                       keys.size())) {
+    transaction.ForbidReadingTime();
+  }
   CO_RETURN_IF_ERROR(co_await transaction.Begin());
   std::span<const Key> remaining_keys = keys;
   for (const auto& [arguments, command, key_names] : resolved_requests) {

@@ -64,8 +64,8 @@ class ExpiryTest : public ::testing::Test, public StorePair {
     KeyTransaction reader(replica().store(), name, TransactionMode::kReadOnly);
     EXPECT_TRUE(reader->TryBegin());
     EXPECT_FALSE(reader->Find(reader.key));
-    EXPECT_EQ(reader->Commit().has_value(), !reader->needs_primary());
-    return reader->needs_primary();
+    EXPECT_EQ(reader->Commit().has_value(), !reader->GetRestartNeeds().needs_primary);
+    return reader->GetRestartNeeds().needs_primary;
   }
 
   const SlotSet cart_slot_{ComputeSlot("cart")};

@@ -5,12 +5,11 @@
 // redirected.
 #pragma once
 
+#include <cstdint>
 #include <optional>
-#include <string>
 
-#include "server/connection/client_context.h"
-#include "server/connection/reply_cache.h"
-#include "server/connection/topology.h"
+#include "server/execution/refusal.h"
+#include "server/execution/served_copy.h"
 
 namespace pinkv {
 
@@ -30,24 +29,26 @@ struct Route {
 // Whether a replica may execute a request. Its slot ownership is current only at a read index.
 enum class ReplicaRead { kForbidden, kBeforeReadIndex, kAtReadIndex };
 
-// The error reply for a request that was not executed.
-std::string FormatRouteError(const Route& route, SlotId slot);
+// For a request that was not executed, or whose result this copy could not confirm.
+Refusal MakeRouteRefusal(const Route& route, SlotId slot);
+
+// The owner according to the log of `copy`, or else according to `view`.
+std::optional<ShardId> FindSlotOwner(const ClusterView& view, const ServedCopy& copy, SlotId slot);
 
 class RequestRouter {
  public:
-  explicit RequestRouter(ClientContext& context);
+  // `endpoint` is the port's, as advertised. `copy` is null on the seed port.
+  RequestRouter(Runtime& runtime, ClusterViewCache& cluster, Endpoint endpoint, ServedCopy* copy);
 
   // Returns kNeedsReadIndex only for kBeforeReadIndex, and kReplica only for kAtReadIndex.
   Route FindRoute(SlotId slot, ReplicaRead replica_read = ReplicaRead::kForbidden) const;
   // Notified when the result of FindRoute may have changed.
   Notifier& changed() { return changed_; }
-  // Valid until the task suspends.
-  const Topology& GetTopology();
-  // Invalidated when the topology may have changed.
-  ReplyCache& reply_cache() { return reply_cache_; }
+  // The number of those notifications. It is never 0.
+  uint64_t version() const { return version_; }
   MonotonicTime last_redirect_time() const { return last_redirect_time_; }
   // For a redirect that is sent later than its route was found.
-  void RecordRedirect() { last_redirect_time_ = context_.runtime.Now(); }
+  void RecordRedirect() { last_redirect_time_ = runtime_.Now(); }
 
  private:
   Route RouteToShard(std::optional<ShardId> shard) const;
@@ -55,10 +56,12 @@ class RequestRouter {
   Task<> ReleaseWritersWithoutPrimary();
   Task<> ForwardChanges(Notifier& source);
 
-  ClientContext& context_;
+  Runtime& runtime_;
+  ClusterViewCache& cluster_;
+  const Endpoint endpoint_;
+  ServedCopy* const copy_;
   Notifier changed_;
-  std::optional<Topology> topology_;
-  ReplyCache reply_cache_;
+  uint64_t version_ = 1;
   mutable MonotonicTime last_redirect_time_;
   TaskScope scope_;
 };

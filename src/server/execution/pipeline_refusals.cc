@@ -1,4 +1,4 @@
-#include "server/connection/pipeline_refusals.h"
+#include "server/execution/pipeline_refusals.h"
 
 #include <algorithm>
 #include <utility>
@@ -6,71 +6,71 @@
 namespace pinkv {
 namespace {
 
-constexpr std::string_view kShardRefusal =
-    "TRYAGAIN An earlier request of this pipeline was refused";
 // A map node and its message.
 constexpr size_t kBytesPerRefusal = 160;
 // A multiplexing client may never pause for kPipelineEndGap. Each pause shortens the required one
 // by this fraction of its length, so draining ends after about a second of pauses.
 constexpr int kDrainGapDivisor = 4;
 
+const Refusal& GetShardRefusal() {
+  static const Refusal kRefusal =
+      Refusal::ForCause("An earlier request of this pipeline was refused");
+  return kRefusal;
+}
+
 }  // namespace
 
-void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, std::string message,
+void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, Refusal refusal,
                                   uint64_t reply_number, bool starts_draining) {
   last_reply_number_ = std::max(last_reply_number_, reply_number);
   UpdateIdleTime();
-  is_draining_ |= starts_draining || !message.starts_with("MOVED ");
+  is_draining_ |= starts_draining || !refusal.is_redirect;
   last_expiry_idle_time_ = idle_time_ + kPipelineEndGap;
   if (!refusals_.contains(slot) &&
       !reservation_.TryResize((refusals_.size() + 1) * kBytesPerRefusal)) {
     slot.reset();
-    message = kShardRefusal;
+    refusal = GetShardRefusal();
   }
-  Refusal& refusal = refusals_[slot];
-  refusal.message = std::move(message);
-  refusal.reply_count = std::max(refusal.reply_count, reply_number + 1);
+  Entry& entry = refusals_[slot];
+  entry.refusal = std::move(refusal);
+  entry.reply_count = std::max(entry.reply_count, reply_number + 1);
   if (!starts_draining) {
-    refusal.original_reply_count = std::max(refusal.original_reply_count, reply_number + 1);
+    entry.original_reply_count = std::max(entry.original_reply_count, reply_number + 1);
   }
-  refusal.expiry_idle_time = last_expiry_idle_time_;
+  entry.expiry_idle_time = last_expiry_idle_time_;
 }
 
-void PipelineRefusals::AddRefusalOfHeldReplies(SlotId slot, std::string message,
+void PipelineRefusals::AddRefusalOfHeldReplies(SlotId slot, Refusal refusal,
                                                uint64_t finished_reply_count) {
-  AddRefusal(slot, std::move(message), finished_reply_count - 1, /*starts_draining=*/false);
+  AddRefusal(slot, std::move(refusal), finished_reply_count - 1, /*starts_draining=*/false);
   refusals_.at(refusals_.contains(slot) ? std::optional(slot) : std::nullopt).held_reply_end =
       finished_reply_count;
 }
 
-const std::string* PipelineRefusals::FindRefusalOfHeldReply(SlotId slot,
-                                                            uint64_t reply_number) const {
+const Refusal* PipelineRefusals::FindRefusalOfHeldReply(SlotId slot, uint64_t reply_number) const {
   for (const std::optional<SlotId> key : {std::optional(slot), std::optional<SlotId>()}) {
     const auto entry = refusals_.find(key);
     if (entry != refusals_.end() && reply_number < entry->second.held_reply_end) {
-      return &entry->second.message;
+      return &entry->second.refusal;
     }
   }
   return nullptr;
 }
 
-const std::string* PipelineRefusals::FindRefusal(std::optional<SlotId> slot,
-                                                 ServingRole role) const {
+const Refusal* PipelineRefusals::FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
   for (const std::optional<SlotId> key : {slot, std::optional<SlotId>()}) {
     const auto entry = refusals_.find(key);
     if (entry != refusals_.end() && CoversRequest(entry->second, role)) {
-      return &entry->second.message;
+      return &entry->second.refusal;
     }
   }
-  if (slot || !is_draining_) return nullptr;
-  static const std::string kMessage(kShardRefusal);
-  return &kMessage;
+  return slot || !is_draining_ ? nullptr : &GetShardRefusal();
 }
 
 // A former primary redirects writes and serves reads of one slot for as long as both arrive.
-bool PipelineRefusals::CoversRequest(const Refusal& refusal, ServingRole role) const {
-  return refusal.reply_count > sent_reply_count_at_input_ ||
-         (idle_time_ < refusal.expiry_idle_time && (is_draining_ || role == ServingRole::kPrimary));
+bool PipelineRefusals::CoversRequest(const Entry& entry, ServingRole role) const {
+  return entry.reply_count > sent_reply_count_at_input_ ||
+         (idle_time_ < entry.expiry_idle_time && (is_draining_ || role == ServingRole::kPrimary));
 }
 
 void PipelineRefusals::BeginReceive(bool has_partial_request) {
@@ -101,7 +101,7 @@ void PipelineRefusals::FinishDraining() {
   is_draining_ = false;
   idle_time_ = std::max(idle_time_, last_expiry_idle_time_);
   if (!std::exchange(has_drained_, true)) return;
-  for (auto& [slot, refusal] : refusals_) refusal.reply_count = refusal.original_reply_count;
+  for (auto& [slot, entry] : refusals_) entry.reply_count = entry.original_reply_count;
 }
 
 void PipelineRefusals::UpdateIdleTime() {

@@ -1,36 +1,49 @@
-#include "server/connection/request_router.h"
+#include "server/execution/request_router.h"
 
 namespace pinkv {
 
-std::string FormatRouteError(const Route& route, SlotId slot) {
+Refusal MakeRouteRefusal(const Route& route, SlotId slot) {
   switch (route.kind) {
     case Route::kRedirect:
-      return fmt::format("MOVED {} {}:{}", slot, route.target->host, route.target->client_port);
+      return {fmt::format("MOVED {} {}:{}", slot, route.target->host, route.target->client_port),
+              /*is_redirect=*/true};
     case Route::kSlotInTransit:
-      return fmt::format("TRYAGAIN Slot {} is being handed to another shard", slot);
+      return Refusal::ForCause(fmt::format("Slot {} is being handed to another shard", slot));
     case Route::kNoPrimary:
       // On CLUSTERDOWN, redis-py repeats the parts of a pipeline that other shards have executed.
-      return fmt::format("TRYAGAIN Slot {} has no reachable primary", slot);
+      return Refusal::ForCause(fmt::format("Slot {} has no reachable primary", slot));
     case Route::kPrimary:
     case Route::kReplica:
     case Route::kNeedsReadIndex:
       break;
   }
-  return fmt::format("TRYAGAIN The primary of slot {} could not confirm the read", slot);
+  return Refusal::ForCause(fmt::format("The primary of slot {} could not confirm the read", slot));
 }
 
-RequestRouter::RequestRouter(ClientContext& context)
-    : context_(context), changed_(context.runtime), scope_(context.runtime) {
-  scope_.Spawn(ForwardChanges(context.cluster.changed()));
-  if (context.copy == nullptr) return;
-  scope_.Spawn(ForwardChanges(context.copy->store.state_changed()));
-  scope_.Spawn(ForwardChanges(context.copy->replicator.role_changed()));
+std::optional<ShardId> FindSlotOwner(const ClusterView& view, const ServedCopy& copy, SlotId slot) {
+  if (copy.store.GetSlotAccess(slot) != SlotAccess::kNotOwned) return copy.shard;
+  const std::optional<ShardId> target = copy.migrator.FindHandoffTarget(slot);
+  return target ? target : view.FindSlotOwner(slot);
+}
+
+RequestRouter::RequestRouter(Runtime& runtime, ClusterViewCache& cluster, Endpoint endpoint,
+                             ServedCopy* copy)
+    : runtime_(runtime),
+      cluster_(cluster),
+      endpoint_(std::move(endpoint)),
+      copy_(copy),
+      changed_(runtime),
+      scope_(runtime) {
+  scope_.Spawn(ForwardChanges(cluster.changed()));
+  if (copy == nullptr) return;
+  scope_.Spawn(ForwardChanges(copy->store.state_changed()));
+  scope_.Spawn(ForwardChanges(copy->replicator.role_changed()));
   scope_.Spawn(ReleaseWritersWithoutPrimary());
 }
 
 Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
-  const ServedCopy* copy = context_.copy;
-  if (copy == nullptr) return RouteToShard(context_.cluster.view()->FindSlotOwner(slot));
+  const ServedCopy* copy = copy_;
+  if (copy == nullptr) return RouteToShard(cluster_.view()->FindSlotOwner(slot));
 
   if (copy->is_stopping) replica_read = ReplicaRead::kForbidden;
   const ServingRole role = copy->replicator.role();
@@ -47,20 +60,15 @@ Route RequestRouter::FindRoute(SlotId slot, ReplicaRead replica_read) const {
   }
   // The source of a prepared import may already redirect to this shard.
   if (!copy->migrator.IsAwaitingActivation(slot)) {
-    const std::optional<ShardId> owner = FindSlotOwner(*context_.cluster.view(), *copy, slot);
+    const std::optional<ShardId> owner = FindSlotOwner(*cluster_.view(), *copy, slot);
     if (owner != copy->shard) return RouteToShard(owner);
   }
   if (role == ServingRole::kPrimary) return {Route::kSlotInTransit};
   return RouteToMember(copy->replicator.FindRedirectTarget());
 }
 
-const Topology& RequestRouter::GetTopology() {
-  if (!topology_) topology_ = BuildTopology(context_);
-  return *topology_;
-}
-
 Route RequestRouter::RouteToShard(std::optional<ShardId> shard) const {
-  const ClusterView& view = *context_.cluster.view();
+  const ClusterView& view = *cluster_.view();
   const auto entry = shard ? view.shards.find(*shard) : view.shards.end();
   if (entry == view.shards.end()) return {Route::kNoPrimary};
   const ShardRecord& record = entry->second.record;
@@ -69,15 +77,15 @@ Route RequestRouter::RouteToShard(std::optional<ShardId> shard) const {
 
 Route RequestRouter::RouteToMember(const Member* primary) const {
   // A deleted copy's port can be reused while a stale record still names it.
-  if (primary == nullptr || primary->GetClientEndpoint() == context_.endpoint) {
+  if (primary == nullptr || primary->GetClientEndpoint() == endpoint_) {
     return {Route::kNoPrimary};
   }
-  last_redirect_time_ = context_.runtime.Now();
+  last_redirect_time_ = runtime_.Now();
   return {Route::kRedirect, primary};
 }
 
 Task<> RequestRouter::ReleaseWritersWithoutPrimary() {
-  ServedCopy& copy = *context_.copy;
+  ServedCopy& copy = *copy_;
   while (true) {
     co_await copy.replicator.role_changed().Wait();
     if (copy.replicator.role() != ServingRole::kPrimary) copy.store.throttle().ReleaseWaiters();
@@ -86,8 +94,7 @@ Task<> RequestRouter::ReleaseWritersWithoutPrimary() {
 
 Task<> RequestRouter::ForwardChanges(Notifier& source) {
   while (true) {
-    topology_.reset();
-    reply_cache_.Invalidate();
+    ++version_;
     changed_.NotifyAll();
     co_await source.Wait();
   }

@@ -19,9 +19,10 @@
 
 #include <map>
 #include <optional>
-#include <string>
 
-#include "server/connection/client_context.h"
+#include "base/memory_quota.h"
+#include "cluster/election/replicator.h"
+#include "server/execution/refusal.h"
 
 namespace pinkv {
 
@@ -35,16 +36,16 @@ class PipelineRefusals {
       : executor_(executor), reservation_(quota) {}
 
   bool empty() const { return refusals_.empty(); }
-  // `starts_draining` marks a refusal that a primary only repeats. Any `message` other than MOVED
+  // `starts_draining` marks a refusal that a primary only repeats. Any refusal but a redirect
   // drains too. Without client memory for `slot`, the refusal applies to the whole shard.
-  void AddRefusal(std::optional<SlotId> slot, std::string message, uint64_t reply_number,
+  void AddRefusal(std::optional<SlotId> slot, Refusal refusal, uint64_t reply_number,
                   bool starts_draining);
   // For the first unsent reply, a read on `slot`. `finished_reply_count` includes the held replies.
-  void AddRefusalOfHeldReplies(SlotId slot, std::string message, uint64_t finished_reply_count);
+  void AddRefusalOfHeldReplies(SlotId slot, Refusal refusal, uint64_t finished_reply_count);
   // The error that replaces the held read `reply_number`, or null. Valid until the next other call.
-  const std::string* FindRefusalOfHeldReply(SlotId slot, uint64_t reply_number) const;
+  const Refusal* FindRefusalOfHeldReply(SlotId slot, uint64_t reply_number) const;
   // The error for the request that is executing, or null. Valid until the next other call.
-  const std::string* FindRefusal(std::optional<SlotId> slot, ServingRole role) const;
+  const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const;
 
   // Called around each wait for input.
   void BeginReceive(bool has_partial_request);
@@ -62,8 +63,8 @@ class PipelineRefusals {
   void FinishDraining();
 
  private:
-  struct Refusal {
-    std::string message;
+  struct Entry {
+    Refusal refusal;
     // It covers the input that began to arrive before this many replies were sent.
     uint64_t reply_count = 0;
     uint64_t original_reply_count = 0;  // The same without the primary's repetitions.
@@ -71,11 +72,11 @@ class PipelineRefusals {
     Duration expiry_idle_time;
   };
 
-  bool CoversRequest(const Refusal& refusal, ServingRole role) const;
+  bool CoversRequest(const Entry& entry, ServingRole role) const;
   void UpdateIdleTime();
 
   Executor& executor_;
-  std::map<std::optional<SlotId>, Refusal> refusals_;
+  std::map<std::optional<SlotId>, Entry> refusals_;
   MemoryReservation reservation_;
   uint64_t last_reply_number_ = 0;  // The maximum in `refusals_`.
   Duration last_expiry_idle_time_{};

@@ -1,0 +1,15 @@
+#include "server/connection/client_session.h"
+
+#include "server/connection/replica_drain.h"
+
+namespace pinkv {
+
+void ClientSession::RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
+                                  bool starts_draining) {
+  if (refusal.is_redirect && !starts_draining && NeedsTwoStepDrain(*this)) {
+    replies.HoldRunningReply(port.context.copy->stop_time + kHeldRedirectDelay);
+  }
+  replies.RecordRefusal(slot, refusal, starts_draining);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,167 @@
+#include "server/connection/request_dispatch.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "server/connection/script_commands.h"
+
+namespace pinkv {
+namespace {
+
+constexpr size_t kQueuedRequestsPerYield = 128;
+constexpr size_t kQueuedRequestsPerClockCheck = 8;
+
+// FLUSHALL and SCAN are examples. A script without keys accesses none.
+bool AccessesWholeShard(const Command& command) {
+  return (command.flags & (CommandFlag::kWrite | CommandFlag::kReadOnly)) != 0 &&
+         (command.categories & AclCategory::kKeyspace) != 0;
+}
+
+// Orders the command like a request on every slot. Its handler refuses it with kUnavailable.
+Task<Status> ExecuteShardCommand(ServerRequest& request) {
+  ClientSession& session = request.session;
+  co_await session.replies.WaitUntilEmpty();
+  if (const auto refusal = RepeatEarlierRefusal(session, std::nullopt, ServingRole::kPrimary)) {
+    request.condition = WriteRefusal(*refusal, request.reply);
+    co_return {};
+  }
+  const Status status = co_await session.port.commands.Execute(request);
+  request.condition.has_slot = false;
+  if (!status && status.error().code == ErrorCode::kUnavailable) {
+    session.RecordRefusal(std::nullopt, {status.error().message}, /*starts_draining=*/false);
+  }
+  co_return status;
+}
+
+Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
+                                          ReplyWriter& reply) {
+  ServerRequest server_request{request, session, session.port.context, reply, {}};
+  const size_t blocked_count = request.command->flags & CommandFlag::kBlocking ? 1 : 0;
+  ClientPort& port = session.port;
+  port.blocked_connection_count += blocked_count;
+  const absl::Cleanup unblock = [&] { port.blocked_connection_count -= blocked_count; };
+  const bool is_shard_command =
+      port.context.copy != nullptr && AccessesWholeShard(*request.command);
+  const Status status = co_await (is_shard_command ? ExecuteShardCommand(server_request)
+                                                   : port.commands.Execute(server_request));
+  if (!status) reply.WriteError(status.error().message);
+  co_return server_request.condition;
+}
+
+Task<ReplyCondition> ExecuteScriptWithKeys(ClientSession& session, const Request& request,
+                                           ReplyWriter& reply) {
+  const auto run = [&](CommandContext& context) -> Task<Status> {
+    co_return co_await ExecuteScriptRequest(session, request, &context.transaction, reply);
+  };
+  const Procedure procedure{request.command->HasFlag(CommandFlag::kWrite),
+                            PredictStagingBytes(request), run};
+  co_return co_await session.port.executor.Execute(session, request, reply, &procedure);
+}
+
+// `transaction` is null if `block` has no data command and nothing is watched.
+Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
+                                   Transaction* transaction, ReplyWriter& reply) {
+  if (transaction != nullptr && block.has_script) transaction->ExpectUndeclaredKeys();
+  const FixedTimeScope fixed_time(session, transaction);
+  session.exec_transaction = transaction;
+  const absl::Cleanup reset_transaction = [&] { session.exec_transaction = nullptr; };
+  reply.WriteArrayHeader(block.requests.size());
+  for (size_t index = 0; index < block.requests.size(); ++index) {
+    const Request request = block.requests.GetRequest(index);
+    if (IsScriptWithKeys(request)) {
+      CO_RETURN_IF_ERROR(co_await ExecuteScriptRequest(session, request, transaction, reply));
+    } else if (transaction == nullptr || request.command->handler == nullptr) {
+      // Without a confirmed time the whole block is repeated or refused.
+      if (transaction != nullptr && request.command->HasFlag(CommandTrait::kReportsTime))
+        transaction->now();
+      co_await ExecuteServerCommand(session, request, reply);
+      CO_RETURN_IF_ERROR(reply.CheckSize());
+    } else {
+      CommandContext context{*transaction, request.arguments, request.keys, reply};
+      CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
+    }
+    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->CheckSize());
+    Runtime& runtime = session.port.context.runtime;
+    if ((index + 1) % kQueuedRequestsPerYield == 0 ||
+        ((index + 1) % kQueuedRequestsPerClockCheck == 0 && runtime.IsTimeSliceOver())) {
+      co_await runtime.Yield();
+    }
+  }
+  co_return {};
+}
+
+// Applies the effects of the server commands in a block whose transaction has ended with
+// `condition`, unless the block turns out not to have executed.
+Task<ReplyCondition> CommitExecEffects(ClientSession& session, ExecEffects& effects,
+                                       ReplyCondition condition, ReplyWriter& reply) {
+  const ClientContext& context = session.port.context;
+  const bool is_read = condition.kind == ReplyCondition::kRead;
+  BarrierState state = BarrierState::kPassed;
+  if (condition.kind != ReplyCondition::kNone) {
+    state = co_await context.copy->replicator.WaitForBarrier(
+        condition.barrier, is_read ? context.runtime.Now() + kRoutingTimeout : kNoDeadline);
+  }
+  if (state != BarrierState::kPassed && is_read) {
+    const Refusal refusal = Refusal::ForCause("no replica confirmed the read");
+    session.RecordRefusal(condition.slot, refusal, /*starts_draining=*/false);
+    reply.Truncate(0);
+    co_return WriteRefusal(refusal, reply);
+  }
+  // The reply queue refuses a discarded write, and closes the connection after an unknown outcome.
+  if (state != BarrierState::kDiscarded) effects.Commit();
+  // With its effects committed, the block must not be refused after a later change of the time.
+  if (state == BarrierState::kPassed) condition.barrier.time_version = 0;
+  co_return condition;
+}
+
+}  // namespace
+
+Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
+                                    ReplyWriter& reply) {
+  if (request.command->handler != nullptr) {
+    return session.port.executor.Execute(session, request, reply);
+  }
+  return IsScriptWithKeys(request) ? ExecuteScriptWithKeys(session, request, reply)
+                                   : ExecuteServerCommand(session, request, reply);
+}
+
+Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock& block,
+                                       const KeyWatch* watch, ReplyWriter& reply) {
+  if (!block.slot && watch == nullptr) {
+    const Status status = co_await ExecuteQueuedRequests(session, block, nullptr, reply);
+    if (status) co_return {};
+    reply.Truncate(0);
+    reply.WriteError("ERR " + status.error().message);
+    co_return {};
+  }
+  std::optional<ExecEffects> effects;
+  const absl::Cleanup reset_effects = [&] { session.exec_effects = nullptr; };
+  const auto execute = [&](CommandContext& context) -> Task<Status> {
+    effects.reset();
+    const auto is_modified = [&] {
+      return watch != nullptr && context.transaction.IsModified(*watch);
+    };
+    if (is_modified()) {
+      reply.WriteNullArray();
+      co_return {};
+    }
+    if (block.has_server_command) session.exec_effects = &effects.emplace(session);
+    CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    // Nothing may suspend between the next check and the commit.
+    if (context.transaction.NeedsCommitPreparation())
+      co_await context.transaction.PrepareLargeCommit();
+    // Watched keys are not locked, and may be in other slots. The next attempt replies with null.
+    if (is_modified()) co_return MakeError(ErrorCode::kUnavailable, "a watched key was modified");
+    co_return {};
+  };
+  const Request request{.keys = block.requests.keys(),
+                        .slot = block.slot.value_or(session.watched_slot)};
+  const Procedure procedure{block.has_write_command, block.staging_bytes, execute};
+  session.is_exec_restartable = true;
+  const ReplyCondition condition =
+      co_await session.port.executor.Execute(session, request, reply, &procedure);
+  session.is_exec_restartable = false;
+  if (!effects || condition.outcome != ReplyCondition::kResult) co_return condition;
+  co_return co_await CommitExecEffects(session, *effects, condition, reply);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,184 @@
+#include "server/execution/admission_control.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRetryDelay = 100us;
+constexpr Duration kDelayPollInterval = 5ms;
+constexpr Duration kClockCheckGracePeriod = 500ms;
+
+Refusal RefuseRequest(ClientState& client, SlotId slot, Refusal refusal) {
+  client.RecordRefusal(slot, refusal, /*starts_draining=*/false);
+  return refusal;
+}
+
+bool MustWaitToWrite(const ClientState& client, const WriteThrottle& throttle) {
+  return client.is_write_admitted ? throttle.IsOverloaded() : throttle.IsAdmissionDelayed();
+}
+
+}  // namespace
+
+std::optional<Refusal> RepeatEarlierRefusal(ClientState& client, std::optional<SlotId> slot,
+                                            ServingRole role) {
+  const Refusal* earlier = client.FindRefusal(slot, role);
+  if (earlier == nullptr) [[likely]]
+    return std::nullopt;
+  Refusal refusal = *earlier;
+  // The retry of a replica read goes to the primary, so it need not be told from its pipeline.
+  client.RecordRefusal(slot, refusal, /*starts_draining=*/role == ServingRole::kPrimary);
+  return refusal;
+}
+
+Admission AdmissionControl::Admit(ClientState& client, const AdmissionRequest& request) {
+  if (request.retry_cause) [[unlikely]] {
+    if (HasRoutingTime(client)) return AdmissionEvent::kRetryDelay;
+    return RefuseRequest(client, request.slot, Refusal::ForCause(request.retry_cause->message));
+  }
+  // Each wait raises the size class, so these attempts need no timeout.
+  if (request.awaited_staging_bytes > 0) return AdmissionEvent::kStagingPermit;
+  if (MustYieldToKeyCount(request)) return AdmissionEvent::kKeyCount;
+
+  Admission admission = AdmitToRoute(client, request);
+  const ServingRole* role = std::get_if<ServingRole>(&admission);
+  if (role == nullptr || *role != ServingRole::kPrimary || !request.starts_transaction) {
+    return admission;
+  }
+  if (request.may_write_members && copy_->store.throttle().AreMemberWritesDelayed()) {
+    return AdmissionEvent::kMemtableRotation;
+  }
+  if (request.needs_clock_check ? !IsClockCheckCurrent(client)
+                                : !TryAdmitWithoutClockCheck(client)) {
+    return AdmissionEvent::kClockCheck;
+  }
+  return admission;
+}
+
+Admission AdmissionControl::AdmitToRoute(ClientState& client, const AdmissionRequest& request) {
+  const bool allows_replica = client.allows_replica_reads && !request.is_write;
+  const Route route = router_.FindRoute(
+      request.slot, allows_replica ? client.routing.replica_read : ReplicaRead::kForbidden);
+  if (!route.IsLocal()) [[unlikely]] {
+    if (route.kind == Route::kNeedsReadIndex) return AdmissionEvent::kReadIndex;
+    if (!route.IsKnown() && HasRoutingTime(client)) return AdmissionEvent::kRouteChange;
+    return RefuseRequest(client, request.slot, MakeRouteRefusal(route, request.slot));
+  }
+  if (client.HasBarrierBefore(copy_->replicator.epoch())) return AdmissionEvent::kEarlierReplies;
+  if (request.is_write && MustWaitToWrite(client, copy_->store.throttle())) {
+    return AdmissionEvent::kWriteThrottle;
+  }
+  const ServingRole role =
+      route.kind == Route::kReplica ? ServingRole::kReplica : ServingRole::kPrimary;
+  if (std::optional<Refusal> refusal = RepeatEarlierRefusal(client, request.slot, role)) {
+    runtime_.ReachProbe("client.refusal_repeated");
+    return std::move(*refusal);
+  }
+  return role;
+}
+
+// Such a request may have arrived during a pause that a running write's check preceded, so it must
+// not overtake that write without a check of its own.
+bool AdmissionControl::TryAdmitWithoutClockCheck(const ClientState& client) {
+  if (client.routing.clock_check_version) return true;
+  if (copy_->time_dependent_write_count > 0) return false;
+  ++copy_->unchecked_request_count;
+  return true;
+}
+
+bool AdmissionControl::IsKeyCountWaiting() const {
+  return copy_ != nullptr && copy_->store.is_writing() && copy_->store.AreLongWritesDelayed();
+}
+
+// Starts the routing timeout if necessary. Returns false once it has expired.
+bool AdmissionControl::HasRoutingTime(ClientState& client) {
+  const MonotonicTime now = runtime_.Now();
+  client.routing.deadline = std::min(client.routing.deadline, now + kRoutingTimeout);
+  return now < client.routing.deadline;
+}
+
+Task<> AdmissionControl::WaitForEvent(ClientState& client, AdmissionRequest& request,
+                                      AdmissionEvent event) {
+  switch (event) {
+    case AdmissionEvent::kRetryDelay:
+      request.retry_cause.reset();
+      co_await runtime_.Sleep(kRetryDelay);
+      co_return;
+    case AdmissionEvent::kStagingPermit:
+      runtime_.ReachProbe("client.staging_refused");
+      co_return co_await request.staging_reservation->Acquire(
+          std::exchange(request.awaited_staging_bytes, 0));
+    case AdmissionEvent::kKeyCount: {
+      request.yields_to_key_count = false;
+      const MonotonicTime deadline = runtime_.Now() + kRoutingTimeout;
+      const auto is_delayed = [&] { return IsKeyCountWaiting() && runtime_.Now() < deadline; };
+      co_return co_await PollWhileDelayed(key_count_poller_, is_delayed);
+    }
+    case AdmissionEvent::kRouteChange:
+      // Otherwise the requests that wait for its permit would time out one after another.
+      if (request.staging_reservation != nullptr) request.staging_reservation->Release();
+      co_await router_.changed().Wait(client.routing.deadline);
+      co_return;
+    case AdmissionEvent::kReadIndex: {
+      // The index must cover the writes that this client made while the copy was primary.
+      co_await client.WaitForEarlierReplies();
+      const Status status = co_await copy_->replicator.WaitForReadIndex();
+      client.routing.replica_read = status ? ReplicaRead::kAtReadIndex : ReplicaRead::kForbidden;
+      co_return;
+    }
+    case AdmissionEvent::kEarlierReplies:
+      co_return co_await client.WaitForEarlierReplies();
+    case AdmissionEvent::kWriteThrottle:
+      co_await copy_->store.throttle().WaitForAdmission();
+      client.is_write_admitted = true;
+      co_return;
+    case AdmissionEvent::kMemtableRotation: {
+      const auto is_delayed = [this] { return copy_->store.throttle().AreMemberWritesDelayed(); };
+      co_return co_await PollWhileDelayed(rotation_poller_, is_delayed);
+    }
+    case AdmissionEvent::kClockCheck:
+      co_return co_await WaitForClockCheck(client, request);
+  }
+}
+
+Task<std::optional<Refusal>> AdmissionControl::WaitForRoute(ClientState& client, SlotId slot,
+                                                            bool is_write) {
+  AdmissionRequest request{.slot = slot, .is_write = is_write};
+  while (true) {
+    Admission admission = Admit(client, request);
+    if (std::holds_alternative<ServingRole>(admission)) co_return std::nullopt;
+    if (auto* refusal = std::get_if<Refusal>(&admission)) co_return std::move(*refusal);
+    co_await WaitForEvent(client, request, std::get<AdmissionEvent>(admission));
+  }
+}
+
+// A logged write cannot be refused any more, so a round precedes it. The time in the round's
+// acknowledgement ends the agreed time if the primary's clocks have stood still.
+Task<> AdmissionControl::WaitForClockCheck(ClientState& client, AdmissionRequest& request) {
+  Replicator& replicator = copy_->replicator;
+  RoutingState& routing = client.routing;
+  const MonotonicTime deadline = std::min(routing.deadline, runtime_.Now() + kRoutingTimeout);
+  const ReplyBarrier barrier = replicator.CreateBarrier(LogAddress{}, /*has_writes=*/false);
+  const uint64_t version = copy_->unchecked_request_count;
+  // An earlier request may have used up the shared deadline for another reason.
+  const Duration grace_period = routing.deadline == kNoDeadline ? 0ms : kClockCheckGracePeriod;
+  if (co_await replicator.WaitForBarrier(barrier, deadline + grace_period) ==
+      BarrierState::kPassed) {
+    routing.clock_check_version = version;
+    co_return;
+  }
+  routing.deadline = deadline;
+  request.retry_cause = MakeUnconfirmedClockError().error();
+}
+
+// If every delayed request polled, thousands would starve the transactions that they wait for.
+Task<> AdmissionControl::PollWhileDelayed(Semaphore& poller, absl::FunctionRef<bool()> is_delayed) {
+  const Semaphore::Permit permit = co_await poller.Acquire();
+  while (is_delayed()) {
+    runtime_.ReachProbe("client.write_delay_polled");
+    co_await runtime_.Sleep(kDelayPollInterval);
+  }
+}
+
+}  // namespace pinkv

@@ -1,0 +1,94 @@
+// Decides whether a request on a slot runs now, waits for an event, or is refused.
+//
+// Admit never suspends, and holds every condition that precedes a transaction. WaitForEvent only
+// waits: whatever ended the wait, the caller asks Admit again.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "server/execution/client_state.h"
+#include "storage/store/uncommitted_member_limiter.h"
+
+namespace pinkv {
+
+// A request as admission sees it. It lasts across the request's attempts.
+struct AdmissionRequest {
+  SlotId slot;
+  bool is_write = false;
+  // Without this, the request only needs its route, and the members below do not apply.
+  bool starts_transaction = false;
+  bool needs_clock_check = false;
+  bool may_write_members = false;
+  // A script or EXEC that writes. It waits only once, so a series of counts cannot starve it.
+  bool yields_to_key_count = false;
+  StagingReservation* staging_reservation = nullptr;
+  // Unless 0, the last attempt found no permit for that many bytes of members.
+  uint64_t awaited_staging_bytes = 0;
+  // Why the last attempt or clock check failed. The request is refused with it after its timeout.
+  std::optional<Error> retry_cause{};
+};
+
+enum class AdmissionEvent : uint8_t {
+  kRetryDelay,
+  kStagingPermit,
+  kKeyCount,  // See Store::AreLongWritesDelayed.
+  kRouteChange,
+  kReadIndex,
+  kEarlierReplies,
+  kWriteThrottle,
+  kMemtableRotation,
+  kClockCheck,
+};
+
+// Run at once in this role, wait for this event, or reply with this refusal.
+using Admission = std::variant<ServingRole, AdmissionEvent, Refusal>;
+
+class AdmissionControl {
+ public:
+  // `copy` is null on the seed port, where no request runs.
+  AdmissionControl(Runtime& runtime, RequestRouter& router, ServedCopy* copy)
+      : runtime_(runtime), router_(router), copy_(copy) {}
+
+  // If the request may run, the store accepts writes if it is one, a replica has its read index,
+  // and no earlier request of its pipeline on its slot was refused. A refusal is recorded in
+  // `client`.
+  Admission Admit(ClientState& client, const AdmissionRequest& request);
+  Task<> WaitForEvent(ClientState& client, AdmissionRequest& request, AdmissionEvent event);
+  // For a request without a transaction. Returns once it may run, or else with its refusal.
+  Task<std::optional<Refusal>> WaitForRoute(ClientState& client, SlotId slot, bool is_write);
+
+  // Whether `client` has had a clock check, and so has every request that the primary has admitted
+  // since. The time is then not earlier than the arrival of a request that precedes the client's.
+  bool IsClockCheckCurrent(const ClientState& client) const {
+    return client.routing.clock_check_version == copy_->unchecked_request_count;
+  }
+  bool MustYieldToKeyCount(const AdmissionRequest& request) const {
+    return request.yields_to_key_count && IsKeyCountWaiting();
+  }
+
+ private:
+  Admission AdmitToRoute(ClientState& client, const AdmissionRequest& request);
+  bool TryAdmitWithoutClockCheck(const ClientState& client);
+  bool IsKeyCountWaiting() const;
+  bool HasRoutingTime(ClientState& client);
+  Task<> WaitForClockCheck(ClientState& client, AdmissionRequest& request);
+  Task<> PollWhileDelayed(Semaphore& poller, absl::FunctionRef<bool()> is_delayed);
+
+  Runtime& runtime_;
+  RequestRouter& router_;
+  ServedCopy* const copy_;
+  // Held by the one request that polls for that event.
+  Semaphore key_count_poller_{runtime_, 1};
+  Semaphore rotation_poller_{runtime_, 1};
+};
+
+// The refusal of a request on `slot`, or on the whole shard, that follows a refused one. It is
+// recorded in `client`.
+std::optional<Refusal> RepeatEarlierRefusal(ClientState& client, std::optional<SlotId> slot,
+                                            ServingRole role);
+
+}  // namespace pinkv

@@ -1,0 +1,44 @@
+// What the executor knows of a client. Its requests execute one at a time, in order, and their
+// replies are held in the same order.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "server/execution/refusal.h"
+#include "server/execution/request_router.h"
+
+namespace pinkv {
+
+// Applies to the requests that have been received so far, and is reset when more arrive.
+struct RoutingState {
+  ReplicaRead replica_read = ReplicaRead::kBeforeReadIndex;  // kForbidden once a read index fails.
+  // Shared by consecutive requests, so that a pipeline fails after one timeout. It is kept while
+  // the input of a refused pipeline drains.
+  MonotonicTime deadline = kNoDeadline;
+  // Set once a replica has sent its time since the requests arrived: the copy's
+  // unchecked_request_count when that was requested.
+  std::optional<uint64_t> clock_check_version;
+};
+
+class ClientState {
+ public:
+  // The next two are those of PipelineRefusals, for the running request.
+  virtual const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const = 0;
+  virtual void RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
+                             bool starts_draining) = 0;
+  // While true, the client executes nothing in `epoch`: an earlier request may yet be refused.
+  virtual bool HasBarrierBefore(Epoch epoch) const = 0;
+  // Returns once they are sent, and therefore every earlier write is committed.
+  virtual Task<> WaitForEarlierReplies() = 0;
+
+  RoutingState routing;
+  bool allows_replica_reads = false;
+  // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
+  bool is_write_admitted = false;
+
+ protected:
+  ~ClientState() = default;
+};
+
+}  // namespace pinkv

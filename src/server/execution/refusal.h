@@ -1,0 +1,16 @@
+// A retryable error: the request was not executed, and its client may send it again.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace pinkv {
+
+struct Refusal {
+  static Refusal ForCause(std::string_view cause) { return {"TRYAGAIN " + std::string(cause)}; }
+
+  std::string message;       // The reply, with its code.
+  bool is_redirect = false;  // MOVED instead of TRYAGAIN.
+};
+
+}  // namespace pinkv

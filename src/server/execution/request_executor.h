@@ -1,0 +1,64 @@
+// Executes the requests of one client port on a slot, each in a transaction. It knows nothing of
+// sockets, and never waits for a commit: it writes a reply, and returns the condition under which
+// that may be sent.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "server/execution/admission_control.h"
+#include "server/execution/effect_queue.h"
+#include "server/execution/request.h"
+
+namespace pinkv {
+
+// A script or a MULTI block, which may do whatever a command can.
+struct Procedure {
+  bool is_write = false;
+  uint64_t staging_bytes = 0;  // The sum of PredictStagingBytes.
+  // Called once per attempt. Has the contract of ExecuteCommand.
+  absl::FunctionRef<Task<Status>(CommandContext&)> run;
+};
+
+// The memory of the members that the arguments of `request` may add or remove.
+uint64_t PredictStagingBytes(const Request& request);
+
+inline ReplyCondition WriteRefusal(const Refusal& refusal, ReplyWriter& reply) {
+  reply.WriteError(refusal.message);
+  return {.outcome = ReplyCondition::kRefusal};
+}
+
+class RequestExecutor {
+ public:
+  // `copy` is null on the seed port. Running transactions charge their writes to `write_memory`.
+  RequestExecutor(Runtime& runtime, RequestRouter& router, ServedCopy* copy,
+                  MemoryQuota& write_memory);
+
+  AdmissionControl& admission() { return admission_; }
+
+  // Runs the data command of `request`, or else `procedure` on the slot and keys of `request`. An
+  // attempt that a role or ownership change aborts has no effect, so it is admitted again. The
+  // arguments outlive the task, which can be cancelled without an effect until it returns.
+  Task<ReplyCondition> Execute(ClientState& client, const Request& request, ReplyWriter& reply,
+                               const Procedure* procedure = nullptr);
+
+  // Ends `transaction`, which was admitted in `role`. Fails with kUnavailable if the request must
+  // be admitted again.
+  Result<ReplyCondition> CommitTransaction(ClientState& client, Transaction& transaction,
+                                           ServingRole role);
+
+ private:
+  ReplyCondition CreateCondition(const ClientState& client, SlotId slot,
+                                 const TransactionOutcome& outcome, bool has_effects);
+  ReplyCondition WriteFailure(SlotId slot, const Error& error, ReplyWriter& reply);
+
+  ServedCopy* const copy_;
+  MemoryQuota& write_memory_;
+  AdmissionControl admission_;
+  std::optional<UncommittedMemberLimiter> staging_limiter_;  // Absent on the seed port.
+  EffectQueue effects_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,34 @@
+// The shard copy behind a client port.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "cluster/election/replicator.h"
+#include "cluster/migration/migrator.h"
+#include "storage/store/key_name_cache.h"
+
+namespace pinkv {
+
+struct ServedCopy {
+  ShardId shard;
+  CopyId id;
+  Store& store;
+  Replicator& replicator;
+  Migrator& migrator;
+  bool is_stopping = false;                        // Replica reads are redirected.
+  MonotonicTime stop_time = MonotonicTime::min();  // When is_stopping was set.
+  uint64_t request_count = 0;
+  // Write requests, whatever their outcome. The difference is executing or waiting to.
+  uint64_t started_write_count = 0;
+  uint64_t finished_write_count = 0;
+  uint64_t time_dependent_write_count = 0;  // The unfinished ones that need a clock check.
+  uint64_t unchecked_request_count = 0;     // Admitted as primary without a clock check.
+  Status connection_refusal{};              // The latest one, until MonitorWrites takes it.
+  // Write transactions by slot, modulo 2^32.
+  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
+  std::unique_ptr<KeyNameCache> key_names{};  // Null until the first scan.
+};
+
+}  // namespace pinkv
