@@ -3,22 +3,34 @@ PRESET ?= release
 JOBS ?= $(shell nproc)
 # Each cluster test runs etcd, several nodes and a client.
 CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 6) / 4 )))
+QUIET_JOBS ?= $(shell echo $$(( ($(JOBS) + 15) / 16 )))
 KNOWN_BUG_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST_FLAGS ?=
+# `make check` lints the files that differ from this commit.
+BASE ?= $(shell git merge-base main HEAD)
+# `make soak` starts at this seed, which differs every minute.
+FIRST_SEED := $(shell echo $$(( $$(date +%s) / 60 * 100000 )))
+SOAK_SEED_COUNT ?= 30000
+SOAK_SCENARIO_RUNS ?= 10
+SOAK_FUZZ_SECONDS ?= 600
 
 # Debian's Python packages need Debian's interpreter.
 PYTHON := /usr/bin/python3
 PYTEST = -m pytest tests/cluster --build-dir=build/$(PRESET) \
            --numprocesses=$(CLUSTER_JOBS) $(PYTEST_FLAGS)
+CTEST = ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --no-tests=error
 CXX_FILES = $(shell find src bench tests -name '*.cc' -o -name '*.c' -o -name '*.h' | grep -v node_modules)
+CHANGED_FILES = $(shell git diff --name-only --diff-filter=d $(BASE); \
+                  git ls-files --others --exclude-standard)
 NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
                   $(wildcard tests/cluster/*/package-lock.json))
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 REDIS_8_SERVER := build/redis/bin/redis-server
 
-.PHONY: all configure demo package test unit-test cluster-test compatibility-test race-test fuzz \
-  known-bug-test lint format clean
+.PHONY: all configure demo package check test unit-test cluster-test compatibility-test race-test \
+  fuzz known-bug-test soak soak-seeds soak-scenarios soak-mutations soak-fuzz lint lint-sources \
+  format clean
 .NOTPARALLEL:
 
 all: configure
@@ -35,16 +47,27 @@ demo: all
 package: all
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B build/package
 
+# Before each merge.
+check: lint-sources
+	tools/install-packages test
+	cmake --build build/$(PRESET)
+	$(CTEST) --exclude-regex '^(Model|Simulator.FixedSeeds)'
+	build/$(PRESET)/pinkv-simulator --seeds 1-50 --jobs $(JOBS)
+	$(PYTHON) $(PYTEST) -m smoke
+	echo $(filter %.cc,$(CHANGED_FILES)) | \
+	  xargs --no-run-if-empty -n 1 -P $(JOBS) clang-tidy-22 --quiet -p build/$(PRESET)
+
 test: unit-test cluster-test
 
 unit-test: configure
 	tools/install-packages test
 	cmake --build build/$(PRESET)
-	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(CTEST)
 
 cluster-test: all $(NODE_MODULES)
 	tools/install-packages test
-	$(PYTHON) $(PYTEST) -m 'not conda'
+	$(PYTHON) $(PYTEST) -m 'not conda and not quiet_machine'
+	$(PYTHON) $(PYTEST) -m quiet_machine --numprocesses=$(QUIET_JOBS)
 
 # Compares with Valkey, and repeats the client tests with redis-py 7 and valkey-cli.
 compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
@@ -70,13 +93,40 @@ fuzz:
 	cmake --build build/fuzz --target fuzzers
 	ctest --test-dir build/fuzz -R '^Fuzz' --parallel $(JOBS) --output-on-failure --no-tests=error
 
-lint: configure $(CONDA)/installed
+# Before a release. With --keep-going, a part that fails does not stop the others.
+soak: soak-seeds soak-scenarios soak-mutations soak-fuzz
+
+soak-seeds: configure
+	cmake --build build/$(PRESET) --target pinkv-simulator
+	build/$(PRESET)/pinkv-simulator --jobs $(JOBS) --require-coverage \
+	  --seeds $(FIRST_SEED)-$$(( $(FIRST_SEED) + $(SOAK_SEED_COUNT) - 1 ))
+
+soak-scenarios: configure
+	cmake --build build/$(PRESET)
+	status=0; for seed in $$(seq $(FIRST_SEED) $$(( $(FIRST_SEED) + $(SOAK_SCENARIO_RUNS) - 1 ))); do \
+	  echo "PINKV_SCENARIO_SEED=$$seed"; \
+	  PINKV_SCENARIO_SEED=$$seed $(CTEST) --progress --label-regex scenario || status=1; \
+	done; exit $$status
+
+soak-mutations:
+	JOBS=$(JOBS) tests/mutations/run-mutations
+
+soak-fuzz: fuzz
+	ls build/fuzz/*_fuzzer | xargs -P $(JOBS) -I FUZZER FUZZER -artifact_prefix=build/fuzz/ \
+	  -len_control=0 -timeout=120 -max_total_time=$(SOAK_FUZZ_SECONDS)
+
+lint: lint-sources
+	run-clang-tidy-22 -quiet -p build/$(PRESET) -j $(JOBS)
+
+# Everything but clang-tidy, which takes minutes.
+lint-sources: configure $(CONDA)/installed
 	tools/install-packages lint
 	$(CONDA)/bin/ruff format --check
 	$(CONDA)/bin/ruff check
 	$(PYTHON) -m mypy
 	clang-format-22 --dry-run --Werror $(CXX_FILES)
-	run-clang-tidy-22 -quiet -p build/$(PRESET) -j $(JOBS)
+	tools/check-layers
+	for patch in tests/mutations/*.patch; do git apply --check $$patch || exit 1; done
 
 format: $(CONDA)/installed
 	tools/install-packages lint

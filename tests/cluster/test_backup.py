@@ -58,6 +58,7 @@ def damage_file(directory, pattern):
     return path
 
 
+@pytest.mark.smoke
 def test_restores_into_cluster_with_other_shards(start_cluster, start_loaded_cluster, tmp_path):
     source = start_loaded_cluster(shard_count=2)
     write_data(source)

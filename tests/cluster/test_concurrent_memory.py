@@ -9,6 +9,8 @@ import pytest
 from harness import Connection, encode_request
 from test_limits import MIB, check_resident_size, get_client_memory, read_peak_resident_bytes
 
+pytestmark = pytest.mark.quiet_machine
+
 WRITER_COUNT = 200
 MEMBER_COUNT = 10_000
 VALUE = bytes(60_000)

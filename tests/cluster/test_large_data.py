@@ -31,6 +31,7 @@ def generate_member(score):
     return random.Random(score).randbytes(MEMBER_BYTES)
 
 
+@pytest.mark.quiet_machine
 def test_strings_larger_than_memory_migrate_under_load(small_memory_cluster):
     dataset = (f"--data-size={DATA_BYTES}", "--value-size=2048-8192", "--slots=0-99")
     load = small_memory_cluster.start_load(
@@ -41,6 +42,7 @@ def test_strings_larger_than_memory_migrate_under_load(small_memory_cluster):
     assert evaluate_error_gate([load.stop_load()]).holds
 
 
+@pytest.mark.quiet_machine
 def test_sorted_set_larger_than_memory_migrates(small_memory_cluster):
     client = small_memory_cluster.create_client()
     # Each member is stored in two orderings.
@@ -71,6 +73,7 @@ def test_throttled_sync_spans_ten_checkpoints_on_its_first_attempt(start_cluster
     cluster.run_admin_command("verify")
 
 
+@pytest.mark.smoke
 def test_paged_string_survives_migration_and_restart(start_cluster):
     cluster = start_cluster(send_threads=2)
     client = cluster.create_client()

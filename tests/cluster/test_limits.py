@@ -71,6 +71,7 @@ def test_oversized_request_is_refused_at_its_header(shared_cluster, header):
             connection.read_reply()
 
 
+@pytest.mark.quiet_machine
 def test_incomplete_requests_share_the_client_memory(cluster):
     other, *senders = (cluster.connect_to_primary("a") for _ in range(13))
     for sender in senders:
@@ -115,6 +116,7 @@ def test_small_queued_and_incomplete_requests_are_limited(cluster, is_queued):
     wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
 
 
+@pytest.mark.quiet_machine
 def test_caches_make_room_for_client_buffers(start_cluster):
     cluster = start_cluster(shard_count=1, segment_size="8MiB")
     other, *senders = (cluster.connect_to_primary("a") for _ in range(15))
@@ -130,6 +132,7 @@ def test_caches_make_room_for_client_buffers(start_cluster):
     check_resident_size(cluster, "a", excess_bytes=0)
 
 
+@pytest.mark.quiet_machine
 def test_slow_readers_delay_only_themselves(cluster):
     other, *readers = (cluster.connect_to_primary("a") for _ in range(21))
     value = random.Random(1).randbytes(MIB // 2)
@@ -147,6 +150,7 @@ def test_slow_readers_delay_only_themselves(cluster):
     wait_until(lambda: get_client_memory(other) == 0, "the memory is released")
 
 
+@pytest.mark.quiet_machine
 def test_verify_fits_the_burst_reserve(start_cluster, build):
     if build.directory.name != "release":
         pytest.skip("a sanitizer multiplies the resident size")

@@ -55,6 +55,7 @@ def test_client_that_shuts_down_its_sending_side_gets_its_replies(shared_cluster
         assert [connection.read_reply() for _ in range(3)] == ["OK", b"1", 2]
 
 
+@pytest.mark.quiet_machine
 def test_concurrent_keys_share_the_client_memory(start_cluster):
     cluster = start_cluster(shard_count=1)
     observer, *clients = (cluster.connect_to_primary("a") for _ in range(17))
@@ -75,6 +76,7 @@ def test_concurrent_keys_share_the_client_memory(start_cluster):
     assert get_epoch(cluster) == epoch
 
 
+@pytest.mark.quiet_machine
 def test_concurrent_reads_of_a_large_value_share_the_client_memory(start_cluster):
     cluster = start_cluster(shard_count=1)
     writer, *clients = (cluster.connect_to_primary("a") for _ in range(17))

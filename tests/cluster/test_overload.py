@@ -1,11 +1,25 @@
 """A saturated event loop. bench/overload measures the waits; this checks that nothing starves."""
 
 import json
+import os
+import tempfile
 
 import pytest
 
 from harness import wait_until
 from harness.resp import Connection
+
+pytestmark = pytest.mark.quiet_machine
+
+
+@pytest.fixture
+def memory_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        try:
+            os.close(os.open(f"{directory}/probe", os.O_CREAT | os.O_RDWR | os.O_DIRECT))
+        except OSError:
+            pytest.skip("direct I/O on tmpfs needs Linux 6.6")
+        yield directory
 
 
 def get_checkpoint_count(cluster, node, shard_id):
@@ -14,12 +28,17 @@ def get_checkpoint_count(cluster, node, shard_id):
     return next(copy["store"]["checkpoint_count"] for copy in copies if copy["shard"] == shard_id)
 
 
-# Small values test the port's share. Large ones test the checkpoints', but a shared disk can limit
-# their writer too.
-@pytest.mark.parametrize(("value_size", "min_write_ratio"), [("64", 2 / 3), ("64-1024", 1 / 2)])
+# Small values test the port's share. Large ones test the checkpoints', on tmpfs: a disk that others
+# use would limit their writer, and the ratio would compare that disk with the processor.
+@pytest.mark.parametrize(
+    ("value_size", "min_write_ratio", "uses_disk"), [("64", 2 / 3, True), ("64-1024", 1 / 2, False)]
+)
 def test_saturating_reads_depose_no_primary_and_stop_no_checkpoint(
-    start_cluster, value_size, min_write_ratio
+    request, monkeypatch, value_size, min_write_ratio, uses_disk
 ):
+    if not uses_disk:
+        monkeypatch.setattr(tempfile, "tempdir", request.getfixturevalue("memory_directory"))
+    start_cluster = request.getfixturevalue("start_cluster")  # Stops before that directory goes.
     cluster = start_cluster(threads=1, segment_size="1MiB", memory="1GiB", checkpoint_interval="1h")
     node = cluster.get_primary(0)["node"]
     if cluster.get_primary(1)["node"] != node:

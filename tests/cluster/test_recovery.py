@@ -9,6 +9,7 @@ from harness import Connection, ReplyError, wait_until
 DATASET_FLAGS = ("--keys=10000", "--members=20000", "--connections=8", "--threads=1")
 
 
+@pytest.mark.smoke
 def test_local_down_and_up_keep_the_data(cluster):
     flags = (*DATASET_FLAGS, f"--model-file={cluster.directory / 'model'}", "--warmup=0")
     cluster.start_load(*flags, "--duration=3s", "--rate=2000").wait_for_report()
@@ -20,6 +21,7 @@ def test_local_down_and_up_keep_the_data(cluster):
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "wipe_node"])
+@pytest.mark.smoke
 def test_primary_fails_under_load_and_returns(cluster, fault):
     load = cluster.start_load(*DATASET_FLAGS, "--duration=1h", "--rate=2000", "--replica-reads")
     load.wait_for_measurement()

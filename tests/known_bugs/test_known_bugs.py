@@ -1,4 +1,8 @@
-"""Runs each row of cases.tsv, a bug number and a script in cases/, as an expected failure."""
+"""Runs each row of cases.tsv, a bug number and a script in cases/, as an expected failure.
+
+A case must show its bug. It fails if the bug is gone, if its trigger does not occur, or if it times
+out, so that no row outlives what it describes.
+"""
 
 import os
 import subprocess
@@ -29,8 +33,8 @@ class BrokenPromiseError(Exception):
 def list_cases():
     for row in (DIRECTORY / "cases.tsv").read_text().splitlines():
         bug_number, script, *arguments = row.split()
-        # Not strict, because some bugs show only in some runs.
-        mark = pytest.mark.xfail(raises=BrokenPromiseError, reason=f"bug {bug_number} is open")
+        reason = f"bug {bug_number} is open"
+        mark = pytest.mark.xfail(raises=BrokenPromiseError, reason=reason, strict=True)
         yield pytest.param(script, arguments, id=f"bug{int(bug_number):03}-{script}", marks=mark)
 
 
@@ -66,6 +70,6 @@ def test_promise_holds(script, arguments):
     evidence = result.stdout.strip().rpartition("\n")[2]
     if verdict == BUG_SHOWS:
         raise BrokenPromiseError(evidence)
-    if verdict == INCONCLUSIVE or result.returncode == TIMEOUT_EXIT_CODE:
-        pytest.skip(f"{script} was inconclusive: {evidence}")
+    assert result.returncode != TIMEOUT_EXIT_CODE, f"{script} ran for {TIMEOUT_SECONDS} s"
+    assert verdict != INCONCLUSIVE, f"{script} was inconclusive: {evidence}"
     assert verdict == PROMISE_HOLDS, f"{script} gave no verdict: exit code {result.returncode}"

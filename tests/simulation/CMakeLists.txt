@@ -12,7 +12,7 @@ add_test(NAME Simulator.ZoneFailsOverInTime COMMAND simulated_scale --nodes 45)
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(simulation_test ${scenario_sources})
 target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
-gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS scenario)
 
 add_test(NAME Simulator.FixedSeeds
     COMMAND pinkv-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/seeds.txt --jobs 12

@@ -1,23 +1,34 @@
 """Promise O7: a node's resident size stays below `memory`.
 
-Trigger: 2,000 clients pipeline 200 reads of a 60 KB value each, and read no reply.
+Trigger: 5,000 clients pipeline 200 reads of a 60 KB value each, and read no reply. Socket buffers
+are 64 KiB, because with larger ones the kernel takes a varying part of the replies.
 Expected: the primary's resident size stays below 256 MiB. Actual: it exceeds that briefly.
 The control uses 20 clients.
 """
 
 import resource
+import socket
 import time
+from pathlib import Path
 
 from harness import Connection, encode_request
 from multi_host_cluster import MultiHostCluster, run_script
 
 MEMORY_MIB = 256
 VALUE = bytes(60_000)
-CLIENT_COUNT = 2000
+CLIENT_COUNT = 5000
 REQUESTS = encode_request("GET", "cart") * 200
 
 
+def limit_socket_buffers():
+    if socket.if_nameindex() != [(1, "lo")]:
+        raise RuntimeError("this case changes TCP settings, so it needs its own network namespace")
+    for name in ("tcp_rmem", "tcp_wmem"):
+        Path("/proc/sys/net/ipv4", name).write_text("4096 65536 65536")
+
+
 def check_promise(arguments):
+    limit_socket_buffers()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with MultiHostCluster(node_flags={"--memory": f"{MEMORY_MIB}MiB"}) as cluster:

@@ -9,6 +9,8 @@ import subprocess
 
 from multi_host_cluster import MultiHostCluster, run_script
 
+# Only some restarts catch an ECHO in flight.
+RESTART_COUNT = 30
 CLIENT_SOURCE = """
 const [seed, mode] = process.argv.slice(1);
 const client = require("redis").createCluster({
@@ -29,19 +31,28 @@ client.on("error", () => {}).connect().then(() => {
 """
 
 
+def list_errors_of_stop(cluster, node, mode):
+    with subprocess.Popen(
+        ["node", "-e", CLIENT_SOURCE, cluster.get_primary(0)["address"], mode],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as client:
+        assert client.stdout.readline() == "connected\n"
+        cluster.kill_node(node, signal.SIGTERM)
+        return client.communicate(timeout=60)[0].split()
+
+
 def check_promise(arguments):
+    mode = "read" if arguments.control else "echo"
     with MultiHostCluster(node_flags={"--segment-size": "4MiB"}) as cluster:
-        mode = "read" if arguments.control else "echo"
-        with subprocess.Popen(
-            ["node", "-e", CLIENT_SOURCE, cluster.get_primary(0)["address"], mode],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        ) as client:
-            assert client.stdout.readline() == "connected\n"
-            cluster.kill_node(cluster.get_copies(0, "replica")[0]["node"], signal.SIGTERM)
-            errors = client.communicate(timeout=60)[0].split()
-        return bool(errors), f"{len(errors)} requests failed: {sorted(set(errors))}"
+        for _ in range(RESTART_COUNT):
+            node = cluster.get_copies(0, "replica")[0]["node"]
+            if errors := list_errors_of_stop(cluster, node, mode):
+                return True, f"{len(errors)} requests failed: {sorted(set(errors))}"
+            cluster.start_node(node)
+            cluster.wait_until_healthy()
+        return False, f"no request failed in {RESTART_COUNT} restarts"
 
 
 run_script(check_promise)
