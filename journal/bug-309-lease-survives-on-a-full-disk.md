@@ -8,4 +8,6 @@ The check ends the run there, so the real duration is unknown. No check had foun
 **Cause.** Not established. The primary logged `cannot change the members` just before, so one guess is the log lease of the full replica, whose demotion needs etcd.
 The seed passes at bad0215, but its trace differs there, so that shows no regression.
 
-**Test.** `lease_survives_on_full_disk.py` in tests/known_bugs is an expected failure.
+A later reading of that seed's log gave a second guess. The node had just failed to write `manifest.tmp`, and a failed publication stays charged to the leases that it would have made pin files.
+
+**Test.** None on the current code. The seed shows the bug at 29e7a7d, and its expected failure passed as soon as the server's timing changed, so that was removed. Every seed and scenario still runs the check.
