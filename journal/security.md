@@ -74,3 +74,26 @@ addresses delay everybody.
 A connection keeps the password that it presented. Each port compares the accepted passwords twice a second,
 and rechecks its connections only after a change, so requests pay nothing. Peer connections are left open
 after a change of the cluster secret, because closing them all at once would interrupt every shard's commits.
+
+## Refusals at the start
+
+Three more defaults of bug 317 were guarded only by a note.
+
+- **Plaintext beyond loopback.** A node now needs TLS on all ports, `https` for etcd, and a user or a client
+  certificate there. The last proves nothing about etcd's own settings, but without it etcd cannot be checking
+  anyone. An etcd on loopback gets no exception, because its other members are not. Turning TLS on needs a
+  restart of all nodes together, so a rolling upgrade of a plaintext cluster needs `insecure`. Version 0.4
+  refuses that key in its file but ignores the variable, which therefore also survives a rollback.
+- **tmpfs.** `insecure` does not waive this one: it is about the network, and benchmarks set it.
+- **etcd's status.** A denial skipped the check for a restored snapshot, and so did any four failures in a row.
+  Now a denial ends the node, and other failures are retried; the node could not open a copy without etcd anyway.
+  `--check` only warns about a silent etcd, because `systemctl reload` runs it.
+
+## The Accept header
+
+etcd's gateway calls etcd with etcd's own certificate, and etcd recognizes such a call only by a forwarded
+`Accept` header (`AuthInfoFromTLS`). pinkv sent none, so a request without a token ran as the common name of
+etcd's certificate. That explains the "permission denied" above. With the name `root`, a node never logged in and
+had every permission: `test_node_does_not_act_as_the_user_in_the_certificate_of_etcd` shows that on 3.4.23.
+The price is one warning in etcd's log for each request without a token, if it verifies client certificates.
+Three idle nodes caused 45 of them in 20 s.

@@ -1,27 +1,14 @@
-"""An etcd that loses a watch event, and one without its JSON gateway."""
+"""An etcd that loses a watch event, denies its status, or lacks its JSON gateway."""
 
 import http.client
 import http.server
 import json
 import threading
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 
 from harness import reserve_ports, wait_until
+from harness.etcd import run_etcd
 from harness.process import run_process
-
-
-@contextmanager
-def run_etcd(directory, client_port, peer_port, *flags):
-    client_url, peer_url = (f"http://127.0.0.1:{port}" for port in (client_port, peer_port))
-    command = (
-        f"etcd --data-dir={directory}/etcd --initial-cluster=default={peer_url} "
-        f"--listen-client-urls={client_url} --advertise-client-urls={client_url} "
-        f"--listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}"
-    )
-    log = directory / "etcd.log"
-    with run_process([*command.split(), *flags], log):
-        wait_until(lambda: "ready to serve client requests" in log.read_text(), "etcd serves")
-        yield
 
 
 class LossyProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -80,6 +67,55 @@ def test_node_recovers_a_lost_watch_event(build, tmp_path):
 
         wait_until(is_healthy, "every node has its copy")
         assert not proxy.drops
+
+
+class StatusDenyingProxyHandler(LossyProxyHandler):
+    """Answers status requests with `server.status_error`, a gRPC code and text, if it is set."""
+
+    def do_POST(self):
+        if self.path != "/v3/maintenance/status" or not self.server.status_error:
+            super().do_POST()
+            return
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.status_request_count += 1
+        code, message = self.server.status_error
+        body = json.dumps({"error": message, "code": code, "message": message}).encode()
+        self.send_response_only(403 if code == 7 else 503)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_node_does_not_start_without_the_status_of_etcd(build, tmp_path, monkeypatch):
+    with ExitStack() as resources:
+        ports = resources.enter_context(reserve_ports(20))
+        etcd_port, peer_port, proxy_port = ports[1:4]
+        resources.enter_context(run_etcd(tmp_path, etcd_port, peer_port))
+        proxy = http.server.ThreadingHTTPServer(
+            ("127.0.0.1", proxy_port), StatusDenyingProxyHandler
+        )
+        proxy.etcd_port, proxy.drops, proxy.watch_created = etcd_port, False, threading.Event()
+        proxy.status_error, proxy.status_request_count = (7, "etcdserver: permission denied"), 0
+        resources.enter_context(proxy)
+        threading.Thread(target=proxy.serve_forever).start()
+        resources.callback(proxy.shutdown)
+        monkeypatch.setenv("PINKV_ETCD_PASSWORD", "password")
+        flags = f"--name n --data-dir {tmp_path}/n --port {ports[0]} --threads 1 --etcd-user pinkv"
+        arguments = ["node", *flags.split(), f"--etcd=127.0.0.1:{proxy_port}"]
+
+        for extra_flags in (["--check"], []):
+            result = build.run_pinkv(*arguments, *extra_flags, check=False)
+            assert result.returncode == 2
+            assert "grant the role root" in result.stderr
+
+        proxy.status_error = (14, "etcdserver: request timed out")
+        assert "cannot check the permissions" in build.run_pinkv(*arguments, "--check").stderr
+        proxy.status_request_count = 0
+        resources.enter_context(run_process([build.pinkv, *arguments], tmp_path / "node.log"))
+        wait_until(lambda: proxy.status_request_count > 10, "the node repeats the request")
+        proxy.status_error = None
+        wait_until((tmp_path / "n/etcd-baseline").exists, "the node has checked etcd")
+        assert build.run_pinkv(*arguments, "--check").stderr == ""
 
 
 def test_error_names_the_disabled_gateway(build, tmp_path):

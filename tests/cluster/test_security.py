@@ -9,12 +9,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import redis
 
-from harness import Connection, ReplyError, compute_slot, wait_until
+from harness import Connection, ReplyError, compute_slot, reserve_ports, wait_until
 from harness.credentials import Credentials
+from harness.etcd import run_etcd
 
 CLIENT_DIRECTORY = Path(__file__).parent / "clients"
 
@@ -299,7 +301,7 @@ def test_init_needs_the_credentials_of_etcd(secured_cluster, credentials, foreig
     assert run_init({}).returncode == 0
     for overrides, cause in (
         ({"etcd-password-file": credentials.directory / "password"}, "authentication failed"),
-        ({"etcd-user": None, "etcd-password-file": None}, "permission denied"),
+        ({"etcd-user": None, "etcd-password-file": None}, "user name is empty"),
         ({"etcd-ca-file": foreign_credentials.ca_file}, "certificate verify failed"),
         ({"etcd-cert-file": None, "etcd-key-file": None}, "alert"),
     ):
@@ -366,14 +368,81 @@ def test_binds_beyond_loopback_only_with_credentials(build, monkeypatch):
     assert "beyond loopback" in check_node_settings(build, {"bind": "0.0.0.0"}).stderr
     monkeypatch.setenv("PINKV_ADMIN_PASSWORD", "password")
     monkeypatch.setenv("PINKV_CLUSTER_SECRET", "x" * 32)
-    assert check_node_settings(build, {"bind": "0.0.0.0"}).returncode == 0
+    assert check_node_settings(build, {"bind": "0.0.0.0", "insecure": "true"}).returncode == 0
 
 
-def check_node_settings(build, settings):
-    """With --check, the node opens no socket."""
+@pytest.mark.parametrize(
+    ("overrides", "cause"),
+    [
+        ({"tls-ports": "client"}, "requires TLS on all ports"),
+        ({"tls-ports": "peer"}, "requires TLS on all ports"),
+        (dict.fromkeys(("tls-ca-file", "tls-cert-file", "tls-key-file")), "TLS on all ports"),
+        (
+            dict.fromkeys(("etcd-ca-file", "etcd-cert-file", "etcd-key-file"))
+            | {"etcd": "127.0.0.1:1"},
+            "requires https URLs",
+        ),
+        (dict.fromkeys(("etcd-cert-file", "etcd-key-file")), "requires --etcd-user or"),
+    ],
+)
+def test_plaintext_beyond_loopback_needs_insecure(
+    build, credentials, monkeypatch, overrides, cause
+):
+    settings = credentials.get_secret_settings() | credentials.get_tls_settings()
+    settings |= credentials.get_tls_settings("etcd")
+    settings |= {"bind": "0.0.0.0", "etcd": "https://127.0.0.1:1"}
+    assert check_node_settings(build, settings).returncode == 0
+    settings |= overrides
+    result = check_node_settings(build, settings)
+    assert result.returncode == 2
+    assert cause in result.stderr
+    assert check_node_settings(build, settings | {"bind": "127.0.0.1"}).returncode == 0
+
+    configuration_file = credentials.directory / "node.toml"
+    configuration_file.write_text(check_node_settings(build, settings, "--insecure").stdout)
+    build.run_pinkv("node", "--check", "--config", configuration_file)
+    monkeypatch.setenv("PINKV_INSECURE", "true")
+    assert check_node_settings(build, settings).returncode == 0
+    assert cause in check_node_settings(build, settings, "--insecure=false").stderr
+    monkeypatch.setenv("PINKV_INSECURE", "no")
+    assert "PINKV_INSECURE: expected true or false" in check_node_settings(build, settings).stderr
+
+
+def test_data_directory_in_memory_needs_loopback(build, credentials):
+    settings = credentials.get_secret_settings() | {"insecure": "true"}
+    (link := credentials.directory / "link").symlink_to("/dev/shm")
+    for directory in ("/dev/shm", link / "absent/data"):
+        settings["data-dir"] = directory
+        assert check_node_settings(build, settings).returncode == 0
+        result = check_node_settings(build, settings | {"bind": "0.0.0.0"})
+        assert result.returncode == 2
+        assert "is on a tmpfs" in result.stderr
+
+
+def test_node_does_not_act_as_the_user_in_the_certificate_of_etcd(build, credentials, tmp_path):
+    credentials.create_certificate("etcd", "IP:127.0.0.1", common_name="root")
+    tls_flags = f"--cert-file={tmp_path}/etcd.crt --key-file={tmp_path}/etcd.key"
+    tls_flags += f" --trusted-ca-file={credentials.ca_file} --client-cert-auth"
+    with (
+        reserve_ports(3) as ports,
+        run_etcd(tmp_path, *ports[1:], *tls_flags.split(), scheme="https"),
+    ):
+        cluster = SimpleNamespace(ports=ports)
+        enable_etcd_authentication(cluster, credentials)
+        settings = {"etcd": get_etcd_url(cluster), "shards": 1} | get_etcd_settings(credentials)
+        without_user = settings | {"etcd-user": None, "etcd-password-file": None}
+        result = build.run_pinkv("init", *format_flags(without_user), check=False)
+        assert "user name is empty" in result.stderr
+        result = check_node_settings(build, without_user | {"shards": None})
+        assert "user name is empty" in result.stderr
+        build.run_pinkv("init", *format_flags(settings))
+
+
+def check_node_settings(build, settings, *extra_flags):
+    """With --check, the node listens on no port."""
     required = {"name": "n", "data-dir": "d", "etcd": "127.0.0.1:1", "port": 1}
     flags = format_flags(required | {"advertise": "127.0.0.1"} | settings)
-    return build.run_pinkv("node", "--check", *flags, check=False)
+    return build.run_pinkv("node", "--check", *flags, *extra_flags, check=False)
 
 
 def test_backup_and_restore_need_peer_credentials(secured_cluster, credentials, tmp_path):

@@ -18,6 +18,9 @@ _CHECKPOINT_INTERVALS_PER_SYNC = 2.5 * MIN_CHECKPOINTS_PER_SYNC
 _SEGMENTS_PER_SHARD = 128
 _SIZE_UNITS = {"KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 1 << 10, "MiB": MIB, "GiB": 1 << 30}
 
+# The benchmarks' etcd has no TLS. A variable, unlike --insecure, is ignored by older releases.
+INSECURE_PREFIX = ("env", "PINKV_INSECURE=true")
+
 
 class Options(argparse.Namespace):
     shard_size: int

@@ -32,12 +32,13 @@ class Credentials:
         self._run_openssl("ca")
         self.create_certificate("node", "IP:127.0.0.1")
 
-    def create_certificate(self, name: str, alternative_name: str) -> None:
+    def create_certificate(self, name: str, alternative_name: str, common_name: str = "") -> None:
         """Writes NAME.key, and NAME.crt, which the CA signs."""
         self._run_openssl(
             name,
             *("-CA", "ca.crt", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"),
             *("-addext", f"subjectAltName={alternative_name}"),
+            *(("-subj", f"/CN={common_name}") if common_name else ()),
         )
 
     def set_validity(self, name: str, start_time: datetime, expiry_time: datetime) -> None:

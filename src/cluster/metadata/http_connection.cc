@@ -25,10 +25,11 @@ void HttpConnection::SendRequest(std::string_view method, std::string_view path,
   const std::string authorization =
       token.empty() ? "" : fmt::format("Authorization: {}\r\n", token);
   // With Hasleader, a member without a leader rejects requests and ends watches instead of hanging.
-  socket_->Send(
-      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
-                  "Grpc-Metadata-Hasleader: true\r\n{}Content-Length: {}\r\n\r\n{}",
-                  method, path, endpoint_.ToString(), authorization, body.size(), body));
+  // Without Accept, etcd runs a request that has no token as the user in its own certificate.
+  socket_->Send(fmt::format(
+      "{} {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
+      "Accept: application/json\r\nGrpc-Metadata-Hasleader: true\r\n{}Content-Length: {}\r\n\r\n{}",
+      method, path, endpoint_.ToString(), authorization, body.size(), body));
 }
 
 Task<Result<std::string>> HttpConnection::ReceiveBody() {

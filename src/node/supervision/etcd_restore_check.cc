@@ -15,7 +15,7 @@ constexpr uint32_t kBaselineFormatVersion = 1;
 // A member raises its revision before its applied index. That never makes the surplus of an
 // unrestored etcd negative, because its log begins with entries without a revision.
 constexpr int64_t kSurplusTolerance = 64;
-constexpr int kMaxAttemptCount = 4;
+constexpr int kAttemptsPerWarning = 20;
 constexpr Duration kRetryDelay = 500ms;
 
 struct Baseline {
@@ -51,23 +51,36 @@ Task<Result<Revision>> ReadRevision(MetadataStore& metadata) {
   co_return snapshot.revision;
 }
 
+std::unexpected<Error> MakePermissionError(const Error& denial) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "etcd denies this node the request Maintenance.Status, without which it cannot "
+                   "detect an etcd that was restored from a snapshot; grant the role root to its "
+                   "etcd-user, or use a release of etcd that shows the status to every user: {}",
+                   denial);
+}
+
 // The linearizable read waits for a member that is installing a snapshot from its leader, and would
 // report a low surplus meanwhile.
 Task<Result<Reading>> TryReadSurplus(MetadataStore& metadata) {
   CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordOr(metadata, ClusterRecord{}));
   CO_ASSIGN_OR_RETURN(const Revision first_revision, co_await ReadRevision(metadata));
-  CO_ASSIGN_OR_RETURN(const int64_t surplus, co_await metadata.FetchLogSurplus());
+  const Result<int64_t> surplus = co_await metadata.FetchLogSurplus();
+  if (!surplus && surplus.error().code == ErrorCode::kPermissionDenied) {
+    co_return MakePermissionError(surplus.error());
+  }
+  CO_RETURN_IF_ERROR(surplus);
   CO_ASSIGN_OR_RETURN(const Revision last_revision, co_await ReadRevision(metadata));
   const int64_t write_count = std::abs(last_revision - first_revision);
-  co_return Reading{std::move(cluster.record), surplus - write_count, surplus + write_count};
+  co_return Reading{std::move(cluster.record), *surplus - write_count, *surplus + write_count};
 }
 
+// Fails only if etcd denies the status.
 Task<Result<Reading>> ReadSurplus(Runtime& runtime, MetadataStore& metadata) {
   for (int attempt = 1;; ++attempt) {
     Result<Reading> reading = co_await TryReadSurplus(metadata);
-    if (reading || attempt == kMaxAttemptCount ||
-        reading.error().code == ErrorCode::kPermissionDenied) {
-      co_return reading;
+    if (reading || reading.error().code == ErrorCode::kInvalidArgument) co_return reading;
+    if (attempt % kAttemptsPerWarning == 0) {
+      LogWarning("cannot check yet whether etcd was restored from a snapshot: {}", reading.error());
     }
     co_await runtime.Sleep(kRetryDelay);
   }
@@ -81,29 +94,29 @@ Baseline MakeBaseline(const Reading& reading) {
 
 }  // namespace
 
+Task<Status> CheckEtcdStatusPermission(MetadataStore& metadata) {
+  CO_RETURN_IF_ERROR(co_await TryReadSurplus(metadata));
+  co_return {};
+}
+
 Task<Status> CheckEtcdNotRestored(Runtime& runtime, MetadataStore& metadata,
                                   std::string data_directory, bool is_bound) {
   if (const auto surplus = co_await metadata.FetchLogSurplus();
       !surplus && surplus.error().code == ErrorCode::kNotFound) {
     co_return {};
   }
-  const Result<Reading> reading = co_await ReadSurplus(runtime, metadata);
-  if (!reading) {
-    LogInfo("cannot check whether etcd was restored from a snapshot: {}", reading.error());
-    co_return {};
-  }
+  CO_ASSIGN_OR_RETURN(const Reading reading, co_await ReadSurplus(runtime, metadata));
   StateFile file(runtime, std::move(data_directory), "etcd-baseline", kBaselineFormatVersion);
   const std::optional<Baseline> saved = co_await ReadBaseline(file);
-  Baseline baseline = MakeBaseline(*reading);
+  Baseline baseline = MakeBaseline(reading);
   // Version 0.3 erases the id when it rewrites the cluster record.
   if (is_bound && saved && baseline.recovery_count <= saved->recovery_count &&
       (baseline.recovery_id == 0 || baseline.recovery_id == saved->recovery_id)) {
     baseline = {saved->recovery_count, saved->recovery_id,
                 std::max(baseline.min_surplus, saved->min_surplus)};
-    if (reading->max_surplus < saved->min_surplus &&
-        (co_await ReadSurplus(runtime, metadata)).value_or(*reading).max_surplus <
-            saved->min_surplus) {
-      baseline.min_surplus = kRestoreDetected;
+    if (reading.max_surplus < saved->min_surplus) {
+      CO_ASSIGN_OR_RETURN(const Reading confirmation, co_await ReadSurplus(runtime, metadata));
+      if (confirmation.max_surplus < saved->min_surplus) baseline.min_surplus = kRestoreDetected;
     }
   }
   if (const Status status = co_await file.Write(Encode(baseline)); !status) {

@@ -9,9 +9,13 @@
 
 namespace pinkv {
 
+// Fails with kInvalidArgument if etcd denies the request that CheckEtcdNotRestored needs, and with
+// another code if it does not answer.
+Task<Status> CheckEtcdStatusPermission(MetadataStore& metadata);
+
 // Fails if etcd's log has restarted since this node first used the cluster's records, or since
 // `pinkv recover-etcd` last wrote them. `is_bound` is false while `data_directory` belongs to no
-// cluster. Succeeds if etcd does not show its status.
+// cluster. It waits until etcd answers, and fails if etcd denies its status.
 Task<Status> CheckEtcdNotRestored(Runtime& runtime, MetadataStore& metadata,
                                   std::string data_directory, bool is_bound);
 

@@ -114,9 +114,11 @@ void AddNodeFlags(CLI::App& command, NodeFlags& flags) {
   const auto add_flag = [&](const std::string& name, std::string_view value_name,
                             std::string_view description) {
     const auto assign = [name, &flags](const std::string& value) { flags[name] = value; };
-    command.add_option_function<std::string>("--" + name, assign, std::string(description))
-        ->type_name(std::string(value_name))
-        ->take_last();
+    CLI::Option* option =
+        command.add_option_function<std::string>("--" + name, assign, std::string(description))
+            ->type_name(std::string(value_name))
+            ->take_last();
+    if (value_name.empty()) option->expected(0, 1)->default_str("true");
   };
   add_flag(kConfigFlag, "FILE.toml", "File of settings, named like these flags, which override it");
   for (const SettingDefinition& setting : GetSettingDefinitions()) {

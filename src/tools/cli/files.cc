@@ -2,7 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,6 +54,15 @@ Result<std::string> ResolvePath(const std::string& path) {
   if (error)
     return MakeError(ErrorCode::kInvalidArgument, "invalid path {:?}: {}", path, error.message());
   return (resolved.has_filename() ? resolved : resolved.parent_path()).string();
+}
+
+Result<bool> IsOnMemoryFileSystem(const std::string& path) {
+  struct statfs status{};
+  if (statfs(path.c_str(), &status) == 0) {
+    return status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC;
+  }
+  if (errno != ENOENT || path == "/") return MakeFileError(errno, "cannot inspect", path);
+  return IsOnMemoryFileSystem(std::filesystem::path(path).parent_path());
 }
 
 bool IsPathSetting(std::string_view name) {

@@ -14,6 +14,9 @@ namespace pinkv {
 // The absolute form of `path`, without symbolic links or a trailing slash. It need not exist.
 Result<std::string> ResolvePath(const std::string& path);
 
+// Whether the absolute `path` is on a tmpfs or a ramfs, or would be created on one.
+Result<bool> IsOnMemoryFileSystem(const std::string& path);
+
 // Whether the setting or flag `name` takes a path.
 bool IsPathSetting(std::string_view name);
 // Fails if `path` has syntax that only a shell or Windows interprets, such as "~" or "$HOME", or

@@ -11,10 +11,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <sstream>
 #include <utility>
 
 #include "cluster/metadata/etcd_client.h"
+#include "runtime/posix/posix_network.h"
 #include "tools/cli/files.h"
 #include "tools/cli/quantities.h"
 #include "tools/cli/resource_limits.h"
@@ -184,6 +186,13 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        output.log_level = static_cast<LogLevel>(name - kLogLevelNames.begin());
        return {};
      }},
+    {"insecure", "", "Allow plaintext ports and etcd beyond loopback (or PINKV_INSECURE=true)",
+     [](Value value, Output output) -> Status {
+       output.is_insecure = value == "true";
+       if (value == "true" || value == "false") return {};
+       return MakeError(ErrorCode::kInvalidArgument, "expected true or false, got {:?}", value);
+     },
+     "PINKV_INSECURE"},
 });
 
 struct Assignment {
@@ -196,6 +205,22 @@ std::optional<std::string> ConvertToText(const toml::node& node) {
   if (node.is_string()) return node.as_string()->get();
   if (node.is_integer()) return std::to_string(node.as_integer()->get());
   return std::nullopt;
+}
+
+bool IsBooleanSetting(std::string_view name) {
+  const auto* setting = std::ranges::find(kSettings, name, &SettingDefinition::name);
+  return setting != kSettings.end() && setting->value_name.empty();
+}
+
+std::vector<Assignment> ReadEnvironment() {
+  std::vector<Assignment> assignments;
+  for (const SettingDefinition& setting : kSettings) {
+    if (setting.environment_variable == nullptr) continue;
+    if (const char* value = std::getenv(setting.environment_variable)) {
+      assignments.push_back({std::string(setting.name), value, setting.environment_variable});
+    }
+  }
+  return assignments;
 }
 
 Result<std::vector<Assignment>> ReadConfigurationFile(SettingFiles& files,
@@ -217,6 +242,8 @@ Result<std::vector<Assignment>> ReadConfigurationFile(SettingFiles& files,
   std::vector<Assignment> assignments;
   for (const auto& [key, node] : document.table()) {
     std::optional<std::string> value = ConvertToText(node);
+    if (node.is_boolean() && IsBooleanSetting(key.str()))
+      value = fmt::to_string(node.as_boolean()->get());
     if (key == "etcd" && node.is_array() && node.is_homogeneous<std::string>()) {
       std::vector<std::string> urls;
       for (const toml::node& url : *node.as_array()) urls.push_back(url.as_string()->get());
@@ -269,14 +296,25 @@ bool IsWildcardAddress(const std::string& host) {
          (IN6_IS_ADDR_V4MAPPED(&ipv6) && ipv6.s6_addr32[3] == INADDR_ANY);
 }
 
+// A power loss would empty every such copy at once, which no quorum survives.
+Status CheckDirectoryIsPersistent(const NodeOptions& node) {
+  ASSIGN_OR_RETURN(const bool is_in_memory, IsOnMemoryFileSystem(node.data_directory));
+  if (!is_in_memory) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--data-dir {} is on a tmpfs or ramfs, which loses acknowledged writes at a "
+                   "reboot; a node that binds beyond loopback ({}) requires a disk",
+                   node.data_directory, node.bind_address);
+}
+
 }  // namespace
 
 std::span<const SettingDefinition> GetSettingDefinitions() { return kSettings; }
 
 Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files) {
-  std::vector<Assignment> assignments;
+  std::vector<Assignment> assignments = ReadEnvironment();
   if (flags.contains(kConfigFlag)) {
-    ASSIGN_OR_RETURN(assignments, ReadConfigurationFile(files, flags.at(kConfigFlag)));
+    ASSIGN_OR_RETURN(const auto entries, ReadConfigurationFile(files, flags.at(kConfigFlag)));
+    assignments.insert(assignments.end(), entries.begin(), entries.end());
   }
   for (const auto& [name, value] : flags) {
     if (name != kConfigFlag) assignments.push_back({name, value, "--" + name});
@@ -315,6 +353,11 @@ Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags, SettingF
                    LoadNodeSecurity(settings, configuration.node, files));
   ASSIGN_OR_RETURN(configuration.etcd_credentials,
                    LoadEtcdCredentials(settings, configuration.etcd_uses_tls, files));
+  if (IsLoopbackHost(configuration.node.bind_address)) return configuration;
+  if (!configuration.is_insecure) {
+    RETURN_IF_ERROR(CheckEncryption(settings, configuration.node, configuration.etcd_credentials));
+  }
+  RETURN_IF_ERROR(CheckDirectoryIsPersistent(configuration.node));
   return configuration;
 }
 
@@ -351,6 +394,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   InsertSizeLimit(table, "max-transfer-rate", node.max_transfer_bytes_per_second);
   InsertSizeLimit(table, "min-transfer-rate", node.min_transfer_bytes_per_second);
   if (!node.zone.empty()) table.insert("zone", node.zone);
+  if (configuration.is_insecure) table.insert("insecure", true);
   if (configuration.thread_count > 0)
     table.insert("threads", static_cast<int64_t>(configuration.thread_count));
   for (const SecuritySettingDefinition& setting : kSecuritySettings) {

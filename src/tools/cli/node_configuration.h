@@ -21,6 +21,7 @@ struct NodeConfiguration {
   NodeOptions node;
   std::vector<Endpoint> etcd_endpoints;
   bool etcd_uses_tls = false;
+  bool is_insecure = false;   // Skips CheckEncryption.
   SecuritySettings security;  // `node.security` and `etcd_credentials` are loaded from it.
   EtcdCredentials etcd_credentials;
   size_t thread_count = 0;         // 0 means one per core.
@@ -33,9 +34,10 @@ struct NodeConfiguration {
 
 struct SettingDefinition {
   std::string_view name;
-  std::string_view value_name;
+  std::string_view value_name;  // Empty for a boolean.
   std::string_view description;
   Status (*apply)(const std::string& value, NodeConfiguration& configuration);
+  const char* environment_variable = nullptr;
 };
 
 // Values by flag name, without the leading dashes.
@@ -46,10 +48,11 @@ inline constexpr const char* kConfigFlag = "config";
 // All settings except kSecuritySettings.
 std::span<const SettingDefinition> GetSettingDefinitions();
 
-// Flags override the file. An error names the setting and where it came from. It leaves
-// `node.security` and `etcd_credentials` empty.
+// Flags override the file, which overrides the environment. An error names the setting and where it
+// came from. It leaves `node.security` and `etcd_credentials` empty.
 Result<NodeConfiguration> ParseNodeSettings(const NodeFlags& flags, SettingFiles& files);
-// ParseNodeSettings, followed by loading the secrets and certificates.
+// ParseNodeSettings, followed by loading the secrets and certificates, and by the checks of a node
+// that binds beyond loopback.
 Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags, SettingFiles& files);
 Result<NodeConfiguration> LoadNodeConfiguration(const NodeFlags& flags);
 

@@ -1,4 +1,6 @@
 #include "cluster/placement/initialization.h"
+#include "node/supervision/etcd_restore_check.h"
+#include "runtime/async/combinators.h"
 #include "runtime/uring/uring_runtime.h"
 #include "tools/cli/node_process.h"
 #include "tools/cli/output.h"
@@ -7,6 +9,8 @@
 namespace pinkv {
 namespace {
 
+constexpr Duration kEtcdCheckTimeout = 5s;
+
 struct NodeArguments {
   NodeFlags node_flags;
   bool checks_only = false;
@@ -14,20 +18,32 @@ struct NodeArguments {
   std::optional<uint32_t> node_count = 0;
 };
 
+// An etcd that does not answer is no fault of the settings, and must not fail a reload.
+Task<Status> CheckEtcdPermission(Runtime& runtime, const NodeConfiguration& configuration) {
+  if (!configuration.security.HasEtcdIdentity()) co_return {};
+  EtcdClient etcd(runtime, configuration.etcd_endpoints, {}, configuration.etcd_credentials);
+  const Status status =
+      co_await WithTimeout(runtime, kEtcdCheckTimeout, CheckEtcdStatusPermission(etcd));
+  if (status || status.error().code == ErrorCode::kInvalidArgument) co_return status;
+  PrintText(stderr, "pinkv: warning: cannot check the permissions in etcd: {}\n", status.error());
+  co_return {};
+}
+
 void DefineNodeCommand(CommandRegistry& registry, NodeArguments& arguments) {
   CLI::App& command =
       registry.AddCommand(registry.application(), "node", "Run a node", [&]() -> Status {
         if (!arguments.checks_only) return RunNodeProcess(arguments.node_flags);
         ASSIGN_OR_RETURN(const NodeConfiguration configuration,
                          LoadNodeConfiguration(arguments.node_flags));
-        RETURN_IF_ERROR(UringRuntime::Create());
+        ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
+        RETURN_IF_ERROR(runtime->RunTask(CheckEtcdPermission(*runtime, configuration)));
         PrintText(stdout, "{}", FormatNodeConfiguration(configuration));
         return {};
       });
   AddNodeFlags(command, arguments.node_flags);
   command.add_flag(
       "--check", arguments.checks_only,
-      "Validate the settings and that io_uring is available, print the settings, then exit");
+      "Validate the settings, io_uring and the permissions in etcd, print the settings, then exit");
 }
 
 void PrintInitialization(const Initialization& initialization, uint32_t requested_node_count) {

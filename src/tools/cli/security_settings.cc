@@ -153,6 +153,21 @@ Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bo
   return credentials;
 }
 
+Status CheckEncryption(const SecuritySettings& settings, const NodeOptions& node,
+                       const EtcdCredentials& etcd) {
+  std::vector<std::string_view> missing;
+  if (!node.security.client_tls || !node.security.peers.tls) {
+    missing.emplace_back("TLS on all ports (--tls-cert-file, and --tls-ports all)");
+  }
+  if (!etcd.tls) missing.emplace_back("https URLs in --etcd");
+  if (!settings.HasEtcdIdentity()) missing.emplace_back("--etcd-user or --etcd-cert-file");
+  if (missing.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "a node that binds beyond loopback ({}) requires {}; on a network that you "
+                   "trust, set --insecure (or PINKV_INSECURE=true) instead",
+                   node.bind_address, fmt::join(missing, ", and "));
+}
+
 std::vector<ReloadableCredential> ListReloadableCredentials(const SecuritySettings& settings,
                                                             const NodeOptions& node,
                                                             const EtcdCredentials& etcd) {

@@ -16,6 +16,8 @@ inline constexpr const char* kAdminPasswordVariable = "PINKV_ADMIN_PASSWORD";
 
 // It holds no secret, so it may be printed. An empty member is not set.
 struct SecuritySettings {
+  bool HasEtcdIdentity() const { return !etcd_user.empty() || !etcd_cert_file.empty(); }
+
   std::string password_file;
   std::string readonly_password_file;
   std::string admin_password_file;
@@ -70,6 +72,10 @@ Result<NodeSecurity> LoadNodeSecurity(const SecuritySettings& settings, const No
 // `uses_tls` is true if the URLs of etcd have the scheme https.
 Result<EtcdCredentials> LoadEtcdCredentials(const SecuritySettings& settings, bool uses_tls,
                                             SettingFiles& files);
+
+// Fails unless all ports of `node` use TLS, and it reaches etcd with TLS and an identity.
+Status CheckEncryption(const SecuritySettings& settings, const NodeOptions& node,
+                       const EtcdCredentials& etcd);
 
 // A secret, or a certificate with its key and authorities.
 struct ReloadableCredential {

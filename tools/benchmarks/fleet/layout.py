@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from benchmarks.options import DATA_TO_MEMORY_RATIO, MIB, merge_flags
+from benchmarks.options import DATA_TO_MEMORY_RATIO, INSECURE_PREFIX, MIB, merge_flags
 from benchmarks.scale.cluster_steps import RunningCluster
 from harness import Build
 from harness.resp import SLOT_COUNT
@@ -89,7 +89,12 @@ class Fleet:
             f"--port={port}",
             f"--memory={max(_MIN_MEMORY_BYTES, data_bytes // DATA_TO_MEMORY_RATIO)}",
         )
-        return [str(self.build.pinkv), "node", *merge_flags(*flags, *self.node_flags)]
+        return [
+            *INSECURE_PREFIX,
+            str(self.build.pinkv),
+            "node",
+            *merge_flags(*flags, *self.node_flags),
+        ]
 
     def _get_server_endpoint(self, server_index: int) -> Endpoint:
         return self._get_next_endpoint(self.server_hosts[server_index], server_index)

@@ -7,7 +7,7 @@ import subprocess
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from benchmarks.options import DATA_TO_MEMORY_RATIO, MIB, merge_flags
+from benchmarks.options import DATA_TO_MEMORY_RATIO, INSECURE_PREFIX, MIB, merge_flags
 from benchmarks.peers import Peer
 from harness import Build, JsonObject
 
@@ -141,7 +141,7 @@ class Deployment:
             *self.layout.node_flags,
             *self.options.node_flag,
         )
-        return [str(self.build.pinkv), "node", *merge_flags(*flags)]
+        return [*INSECURE_PREFIX, str(self.build.pinkv), "node", *merge_flags(*flags)]
 
     def _get_endpoint(self, host_index: int) -> tuple[str, int]:
         host = socket.gethostbyname(self.options.hosts[host_index])
