@@ -15,3 +15,9 @@ programs that run on Valkey.
 **Test.** `ScriptTest.SortedSetRangeByNameExcludesOtherNamesIfScoresDiffer`.
 
 **Cost.** A range from a name to `+` takes as many lookups as one between two names.
+
+**Names that ascend with their scores.** `ZRANGE z [b [c BYLEX` returned nothing for `1 a 2 b 3 c`, where
+Valkey returns b and c. A range that reaches the end of the lowest score now continues: a binary search over
+the ranks finds its first name, and a scan checks each further one. A second binary search for the end would
+be logarithmic, but on unordered names it brings this bug back. Sets with one score pay two lookups at their
+edges. `ScriptTest.SortedSetRangeByNameIsCompleteIfScoresAscendWithNames` covers it.

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <string>
 
 #include "server/commands/arguments.h"
@@ -19,13 +20,13 @@ RankRange ClampRanks(int64_t first, int64_t last, int64_t member_count) {
   return {static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1};
 }
 
-Task<Result<double>> ReadLowestScore(Collection& set) {
+Task<Result<double>> ReadScore(Collection& set, uint64_t rank) {
   double score = 0;
   const auto take_score = [&](const CollectionMember& member) {
     score = member.score;
     return false;
   };
-  CO_RETURN_IF_ERROR(co_await set.ScanRanks({0, 1}, Direction::kAscending, take_score));
+  CO_RETURN_IF_ERROR(co_await set.ScanRanks({rank, rank + 1}, Direction::kAscending, take_score));
   co_return score;
 }
 
@@ -73,9 +74,59 @@ Task<Result<RankRange>> SortedSetRange::Resolve(Collection& set) const {
     CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
     co_return ClampRanks(minimum_.rank, maximum_.rank, static_cast<int64_t>(member_count));
   }
+  bool needs_extension = false;
+  if (kind_ == RangeKind::kName &&
+      (std::isfinite(minimum_.score) || std::isfinite(maximum_.score))) {
+    CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
+    CO_ASSIGN_OR_RETURN(const double lowest_score, co_await ReadScore(set, 0));
+    CO_ASSIGN_OR_RETURN(const double highest_score, co_await ReadScore(set, member_count - 1));
+    needs_extension = lowest_score != highest_score;
+  }
   CO_ASSIGN_OR_RETURN(const auto begin, co_await CountUpTo(set, minimum_, minimum_.is_exclusive));
   CO_ASSIGN_OR_RETURN(const auto end, co_await CountUpTo(set, maximum_, !maximum_.is_exclusive));
+  if (needs_extension && begin <= end) co_return co_await ExtendToHigherScores(set, {begin, end});
   co_return RankRange{begin, std::max(begin, end)};
+}
+
+Task<Result<RankRange>> SortedSetRange::ExtendToHigherScores(Collection& set,
+                                                             RankRange range) const {
+  CO_ASSIGN_OR_RETURN(const double lowest_score, co_await ReadScore(set, 0));
+  CO_ASSIGN_OR_RETURN(const double next_score, co_await ReadScore(set, range.end));
+  if (next_score == lowest_score) co_return range;
+  CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
+  // A binary search for the first name, which assumes that the names ascend.
+  for (uint64_t limit = member_count; range.size() == 0 && range.begin < limit;) {
+    const uint64_t rank = std::midpoint(range.begin, limit);
+    const auto compare_name = [&](const CollectionMember& member) {
+      if (IsBelowMinimum(member.name)) {
+        range = {rank + 1, rank + 1};
+      } else {
+        limit = rank;
+      }
+      return false;
+    };
+    CO_RETURN_IF_ERROR(
+        co_await set.ScanRanks({rank, rank + 1}, Direction::kAscending, compare_name));
+  }
+  // They need not ascend, so each one is checked.
+  const auto add_member = [&](const CollectionMember& member) {
+    if (IsBelowMinimum(member.name) || IsAboveMaximum(member.name)) return false;
+    ++range.end;
+    return true;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await set.ScanRanks({range.end, member_count}, Direction::kAscending, add_member));
+  co_return range;
+}
+
+bool SortedSetRange::IsBelowMinimum(std::string_view name) const {
+  if (!std::isfinite(minimum_.score)) return minimum_.score > 0;
+  return minimum_.is_exclusive ? name <= minimum_.name : name < minimum_.name;
+}
+
+bool SortedSetRange::IsAboveMaximum(std::string_view name) const {
+  if (!std::isfinite(maximum_.score)) return maximum_.score < 0;
+  return maximum_.is_exclusive ? name >= maximum_.name : name > maximum_.name;
 }
 
 Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
@@ -83,7 +134,7 @@ Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
   bool is_name = kind_ == RangeKind::kName;
   // A member with a higher score may have a name below minimum_, so "+" ends at the lowest score.
   if (is_name && bound.score == kInfinity && std::isfinite(minimum_.score)) {
-    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadLowestScore(set));
+    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadScore(set, 0));
     is_name = false;
     includes_equal = true;
   }
@@ -94,7 +145,7 @@ Task<Result<uint64_t>> SortedSetRange::CountUpTo(Collection& set, Bound bound,
   // Members up to and including a bound are the members below its successor.
   std::string name(bound.name);
   if (is_name) {
-    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadLowestScore(set));
+    CO_ASSIGN_OR_RETURN(bound.score, co_await ReadScore(set, 0));
     if (includes_equal) name.push_back('\0');
   } else if (includes_equal) {
     bound.score = std::nextafter(bound.score, kInfinity);

@@ -16,7 +16,8 @@ class SortedSetRange {
   static Result<SortedSetRange> Parse(RangeKind kind, Direction direction, std::string_view start,
                                       std::string_view stop);
 
-  // Names are compared among the members that have the lowest score.
+  // A range of names contains no name outside its bounds. It contains all those within them if the
+  // scores are equal, or are ordered like the names.
   Task<Result<RankRange>> Resolve(Collection& set) const;
 
  private:
@@ -30,6 +31,11 @@ class SortedSetRange {
   static Result<Bound> ParseBound(RangeKind kind, std::string_view argument);
   // Counts the members below `bound`, and also those equal to it if `includes_equal`.
   Task<Result<uint64_t>> CountUpTo(Collection& set, Bound bound, bool includes_equal) const;
+  // `range` is the result among the members that have the lowest score. If it reaches their end, it
+  // is continued among the others.
+  Task<Result<RankRange>> ExtendToHigherScores(Collection& set, RankRange range) const;
+  bool IsBelowMinimum(std::string_view name) const;
+  bool IsAboveMaximum(std::string_view name) const;
 
   RangeKind kind_ = RangeKind::kRank;
   Bound minimum_;

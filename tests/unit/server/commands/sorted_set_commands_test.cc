@@ -63,6 +63,28 @@ TEST_P(ScriptTest, SortedSetRangesByName) {
   )");
 }
 
+TEST_P(ScriptTest, SortedSetRangeByNameIsCompleteIfScoresAscendWithNames) {
+  CheckScript(R"(
+    zadd z 1 a 1 aa 2 b 3 c 3 cc 4 d inf e => :7
+    zrange z [b [c bylex => [b c]
+    zrange z (b (d bylex => [c cc]
+    zrange z [aa [b bylex => [aa b]
+    zrange z - (c bylex => [a aa b]
+    zrange z [ca + bylex => [cc d e]
+    zrange z [d (a bylex rev limit 1 2 => [cc c]
+    zlexcount z [a [a => :1
+    zlexcount z [d [b => :0
+    zlexcount z (e + => :0
+    zlexcount z + [e => :0
+    zlexcount z [b - => :0
+    zremrangebylex z [b [d => :4
+    zrange z 0 -1 => [a aa e]
+    zadd unordered 1 a 2 b 3 z 4 c 5 0 => :5
+    zrangebylex unordered - [y => [a b]
+    zrangebylex unordered [a + => [a b z c]
+  )");
+}
+
 TEST_P(ScriptTest, SortedSetRangeByNameExcludesOtherNamesIfScoresDiffer) {
   CheckScript(R"(
     zadd z 1 c 1 x 2 a inf b => :4
