@@ -21,11 +21,14 @@ struct CopyImage {
   std::vector<FileImage> files;
 };
 
-// Has a manifest, a lease table, the files of two checkpoints, and a log tail.
+// Has a manifest, a lease table, the files of two checkpoints with both versions of range runs, and
+// a log tail.
 CopyImage CreateCopyImage() {
   FuzzCluster cluster(/*shard_count=*/1);
   for (int version = 1; version <= 3; ++version) {
     cluster.simulation().RunFor(2s);
+    Store& store = cluster.GetPrimaryNode(ShardId{0}).FindCopy(ShardId{0})->store;
+    store.context().is_format_level_5_enabled = version > 1;
     PINKV_CHECK(cluster.WriteKeys(version));
   }
   const SimulatedDisk& disk = cluster.GetPrimaryNode(ShardId{0}).disk();

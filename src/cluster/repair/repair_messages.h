@@ -26,15 +26,22 @@ struct CandidateRequest {
   MemberInterval interval;
 };
 
+// From format level 5. See RepairSource::FetchOutdatedMembers. The reply has only `members.page`.
+struct OutdatedMemberRequest {
+  MemberInterval interval;
+  ChangePosition last_change;
+};
+
 struct RepairRequest {
   // Of the requester's applied log. A copy whose applied log contradicts it refuses.
   EpochHistory history;
-  std::variant<RecordAddress, MemberRequest, BatchRequest, CandidateRequest> subject;
+  std::variant<RecordAddress, MemberRequest, BatchRequest, CandidateRequest, OutdatedMemberRequest>
+      subject;
 };
 
-// What a copy knows about an interval with damage: all members, from blocks that may be outdated,
-// or some of them.
-using UnverifiedPage = std::variant<VersionedPage, VersionedPartialPage>;
+// All members of an interval, from blocks that may be those of a lost write. Version 0.4 has a
+// second alternative, with some such members, which is ignored.
+using UnverifiedPage = std::variant<VersionedPage>;
 
 struct RepairReply {
   // Set if the copy has the data but cannot read it. For members, up to the end of their interval.
@@ -42,6 +49,7 @@ struct RepairReply {
   // The record or the batches. With `damage`: empty, or the record or an encoded UnverifiedPage
   // from a damaged chunk, which may be outdated.
   std::string bytes;
+  // With `damage`: the members that the copy can prove. A node of version 0.4 sends none.
   VersionedPage members;
 };
 

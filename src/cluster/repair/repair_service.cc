@@ -66,9 +66,11 @@ bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
 }
 
 // Keeps the shortest interval, and an error that may be transient.
-void CombineDamage(std::optional<RepairReply>& combined, RepairReply reply) {
-  if (reply.damage->code != ErrorCode::kIo) reply.damage->code = ErrorCode::kDataLoss;
-  if (!combined) combined = reply;
+void CombineDamage(std::optional<RepairReply>& combined, const RepairReply& reply) {
+  if (!combined) {
+    combined = {.damage = Error{ErrorCode::kDataLoss, reply.damage->message},
+                .members = {.page = {.interval = reply.members.page.interval}}};
+  }
   if (reply.damage->code == ErrorCode::kIo) combined->damage = reply.damage;
   range::LimitInterval(combined->members.page.interval, reply.members.page.interval.end);
 }
@@ -99,8 +101,12 @@ Task<Result<std::string>> RepairService::FetchRecord(SlotId slot, KeyDigest dige
   CO_RETURN_IF_ERROR(CheckRunning());
   CO_ASSIGN_OR_RETURN(const RecordAddress address, store_->LocateRecord(slot, digest));
   if (auto cached = store_->ReadCachedRecord(slot, digest)) co_return std::move(*cached);
+  std::vector<RepairReply> damaged;
+  Result<RepairReply> reply = co_await AskPeers(address, damaged);
   std::vector<std::string> unverified;
-  Result<RepairReply> reply = co_await AskPeers(address, unverified);
+  for (RepairReply& other : damaged) {
+    if (!other.bytes.empty()) unverified.push_back(std::move(other.bytes));
+  }
   std::string record;
   if (reply && !reply->damage) {
     record = std::move(reply->bytes);
@@ -139,73 +145,82 @@ Task<Result<std::string>> RepairService::ChooseUnverifiedRecord(RecordAddress ad
 
 Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   CO_RETURN_IF_ERROR(CheckRunning());
-  std::vector<std::string> unverified;
-  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}, unverified));
-  if (!reply.damage) unverified.clear();
-  std::vector<VersionedPage> complete_pages;
-  std::vector<VersionedPartialPage> partial_pages;
-  for (const std::string& encoded : unverified) {
-    Result<UnverifiedPage> page = Decode<UnverifiedPage>(encoded);
-    if (!page) co_return MakeError(ErrorCode::kUnavailable, "another copy sent a malformed page");
-    if (auto* complete = std::get_if<VersionedPage>(&*page)) {
-      CO_RETURN_IF_ERROR(CheckPrefix(complete->page.interval, interval));
-      complete_pages.push_back(std::move(*complete));
-    } else {
-      partial_pages.push_back(std::get<VersionedPartialPage>(std::move(*page)));
-    }
-  }
-  CO_RETURN_IF_ERROR(CheckPrefix(reply.members.page.interval, interval));
-  reply.members.page.damage = std::move(reply.damage);
-  if (!reply.members.page.damage) {
-    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(reply.members.address));
-    co_return co_await store_->AdvancePage(std::move(reply.members));
-  }
-  if (!complete_pages.empty()) {
-    co_return co_await ChooseUnverifiedPage(reply.members.page.interval, std::move(complete_pages));
-  }
-  for (VersionedPartialPage& other : partial_pages) {
-    CO_RETURN_IF_ERROR(CheckPrefix(other.partial.page.interval, interval));
-    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(other.address));
-    CO_ASSIGN_OR_RETURN(auto page, co_await store_->CompletePage(std::move(other)));
-    if (page) co_return std::move(*page);
-  }
-  co_return std::move(reply.members.page);
+  std::vector<RepairReply> damaged;
+  CO_ASSIGN_OR_RETURN(RepairReply reply, co_await AskPeers(MemberRequest{interval}, damaged));
+  MemberPage& page = reply.members.page;
+  CO_RETURN_IF_ERROR(CheckPrefix(page.interval, interval));
+  page.damage = std::move(reply.damage);
+  if (page.damage) co_return co_await UnitePages(std::move(page), std::move(damaged));
+  CO_RETURN_IF_ERROR(co_await AdvancePages({&reply.members, 1}));
+  co_return std::move(page);
 }
 
-// The rule of ChooseUnverifiedRecord, for the longest prefix of `interval` that all pages cover.
-Task<Result<MemberPage>> RepairService::ChooseUnverifiedPage(MemberInterval interval,
-                                                             std::vector<VersionedPage> pages) {
-  for (const VersionedPage& other : pages) {
-    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(other.address));
-    range::LimitInterval(interval, other.page.interval.end);
-  }
-  CO_ASSIGN_OR_RETURN(VersionedPage local,
-                      co_await store_->ReadMembers(interval, {}, range::BlockCheck::kBlockOnly));
-  range::LimitInterval(interval, local.page.interval.end);
-  if (!local.page.damage) pages.push_back(std::move(local));
-  do {
-    for (VersionedPage& versioned : pages) {
-      CO_ASSIGN_OR_RETURN(MemberPage page, co_await store_->AdvancePage(std::move(versioned)));
-      CO_RETURN_IF_ERROR(CheckRunning());
-      std::erase_if(page.members,
-                    [&](const auto& entry) { return !interval.Contains(entry.first); });
-      page.interval = interval;
-      versioned = {std::move(page), context_->store.applied().address};
+// At most one disk loses writes, so two equal unverified pages are current too.
+Task<Result<MemberPage>> RepairService::UnitePages(MemberPage united,
+                                                   std::vector<RepairReply> damaged) {
+  MemberInterval& interval = united.interval;
+  std::vector<VersionedPage> pages;
+  for (const RepairReply& reply : damaged) {
+    if (auto unverified = Decode<UnverifiedPage>(reply.bytes)) {
+      pages.push_back(std::get<VersionedPage>(std::move(*unverified)));
     }
-  } while (pages.front().address != pages.back().address);
-  for (VersionedPage& candidate : pages) {
+  }
+  if (!pages.empty()) {
+    CO_ASSIGN_OR_RETURN(VersionedPage local, co_await store_->ReadMembers(
+                                                 interval, {}, range::BlockCheck::kChecksumOnly));
+    range::LimitInterval(interval, local.page.interval.end);
+    if (!local.page.damage) pages.push_back(std::move(local));
+  }
+  const size_t unverified_count = pages.size();
+  for (RepairReply& reply : damaged) {
+    if (!reply.members.page.members.empty()) pages.push_back(std::move(reply.members));
+  }
+  for (auto& [page, address] : pages) {
+    range::LimitInterval(page.interval, interval.end);
+    if (Encode(page.interval) != Encode(interval)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "another copy sent members of a different interval");
+    }
+    std::erase_if(page.members, [&](const auto& entry) { return !interval.Contains(entry.first); });
+  }
+  CO_RETURN_IF_ERROR(co_await AdvancePages(pages));
+
+  const std::span unverified = std::span(pages).first(unverified_count);
+  for (VersionedPage& candidate : unverified) {
     const auto is_equal = [&](const VersionedPage& other) {
       return other.page.members == candidate.page.members;
     };
-    if (pages.size() == 1 || std::ranges::count_if(pages, is_equal) > 1) {
-      co_return std::move(candidate.page);
+    if (std::ranges::count_if(unverified, is_equal) > 1) co_return std::move(candidate.page);
+  }
+  for (VersionedPage& proven : std::span(pages).subspan(unverified_count)) {
+    united.members.merge(proven.page.members);
+  }
+  co_return united;
+}
+
+Task<Status> RepairService::AdvancePages(std::span<VersionedPage> pages) {
+  for (const VersionedPage& page : pages)
+    CO_RETURN_IF_ERROR(co_await WaitUntilApplied(page.address));
+  CO_RETURN_IF_ERROR(CheckRunning());
+  co_return co_await store_->AdvancePages(pages);
+}
+
+Task<Result<MemberPage>> RepairService::FetchOutdatedMembers(MemberInterval interval,
+                                                             ChangePosition last_change) {
+  CO_RETURN_IF_ERROR(CheckRunning());
+  const RepairRequest request{GetAppliedHistory(), OutdatedMemberRequest{interval, last_change}};
+  Result<MemberPage> local = co_await find_outdated_members_(context_->store.context(), interval,
+                                                             last_change, request.history);
+  CO_RETURN_IF_ERROR(CheckRunning());
+  if (local || !context_->store.context().is_format_level_5_enabled) co_return local;
+  for (const Member& peer : ListPeers()) {
+    Result<RepairReply> reply = co_await AskPeer(peer, request);
+    CO_RETURN_IF_ERROR(CheckRunning());
+    if (reply && CheckPrefix(reply->members.page.interval, interval)) {
+      co_return std::move(reply->members.page);
     }
   }
-  // Not reported as damage, because each copy would then keep its own version.
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} copies have different unverified members in slot {}; another copy must "
-                      "supply them, or the key must be deleted",
-                      pages.size(), interval.slot);
+  co_return local;
 }
 
 Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval interval) {
@@ -286,9 +301,9 @@ Task<Status> RepairService::WaitUntilApplied(LogAddress address) {
 
 Task<Result<Buffer>> RepairService::FetchBatches(LogAddress address, uint64_t max_bytes) {
   CO_RETURN_IF_ERROR(CheckRunning());
-  std::vector<std::string> unverified;
+  std::vector<RepairReply> damaged;
   CO_ASSIGN_OR_RETURN(RepairReply reply,
-                      co_await AskPeers(BatchRequest{address, max_bytes}, unverified));
+                      co_await AskPeers(BatchRequest{address, max_bytes}, damaged));
   if (reply.damage) co_return std::unexpected(std::move(*reply.damage));
   std::string_view bytes = reply.bytes;
   if (const Result<Batch> first = ReadBatch(bytes); !first || first->address != address) {
@@ -331,6 +346,11 @@ Status RepairService::CheckRunning() const {
   return MakeError(ErrorCode::kUnavailable, "the copy is not connected to its shard");
 }
 
+EpochHistory RepairService::GetAppliedHistory() const {
+  const Store& store = context_->store;
+  return TruncateHistory(store.log().history(), store.applied().address);
+}
+
 std::vector<Member> RepairService::ListPeers() const {
   const auto view = context_->cluster.view();
   const auto shard = view->shards.find(context_->shard);
@@ -348,10 +368,8 @@ std::vector<Member> RepairService::ListPeers() const {
 }
 
 Task<Result<RepairReply>> RepairService::AskPeers(Subject subject,
-                                                  std::vector<std::string>& unverified) {
-  const Store& store = context_->store;
-  const RepairRequest request{TruncateHistory(store.log().history(), store.applied().address),
-                              std::move(subject)};
+                                                  std::vector<RepairReply>& damaged) {
+  const RepairRequest request{GetAppliedHistory(), std::move(subject)};
   std::optional<RepairReply> damage;
   std::optional<Error> voter_error;
   std::vector<Member> peers = ListPeers();
@@ -368,8 +386,8 @@ Task<Result<RepairReply>> RepairService::AskPeers(Subject subject,
     if (reply && !reply->damage) co_return reply;
     CO_RETURN_IF_ERROR(CheckRunning());
     if (reply) {
-      if (!reply->bytes.empty()) unverified.push_back(std::move(reply->bytes));
-      CombineDamage(damage, std::move(*reply));
+      CombineDamage(damage, *reply);
+      damaged.push_back(std::move(*reply));
     } else if (peer.is_voter && !IsNodeAbandoned(*context_->cluster.view(), peer.node)) {
       const bool is_miss = reply.error().code == ErrorCode::kNotFound;
       voter_error = Error{is_miss ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
@@ -435,6 +453,13 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
   if (auto* candidates = std::get_if<CandidateRequest>(&request.subject)) {
     co_return co_await AnswerCandidateRequest(std::move(candidates->interval));
   }
+  if (auto* outdated = std::get_if<OutdatedMemberRequest>(&request.subject)) {
+    CO_ASSIGN_OR_RETURN(
+        MemberPage page,
+        co_await find_outdated_members_(context_->store.context(), std::move(outdated->interval),
+                                        outdated->last_change, std::move(request.history)));
+    co_return RepairReply{.members = {.page = std::move(page)}};
+  }
   const Store& store = context_->store;
   if (store.state() != StoreState::kComplete || store.failure()) {
     co_return MakeError(ErrorCode::kUnavailable, "its copy is incomplete or has stopped");
@@ -482,21 +507,13 @@ Task<Result<RepairReply>> RepairService::AnswerMemberRequest(MemberInterval inte
                                                              LogAddress minimum_address) {
   RepairReply reply;
   CO_ASSIGN_OR_RETURN(reply.members, co_await store_->ReadMembers(interval, minimum_address,
-                                                                  range::BlockCheck::kChunk));
+                                                                  range::BlockCheck::kProven));
   if (reply.members.page.damage && IsMediaError(*reply.members.page.damage)) {
-    CO_ASSIGN_OR_RETURN(VersionedPage unverified,
+    CO_ASSIGN_OR_RETURN(const VersionedPage unverified,
                         co_await store_->ReadMembers(reply.members.page.interval, minimum_address,
-                                                     range::BlockCheck::kBlockOnly));
-    if (unverified.page.damage) {
-      reply.members = std::move(unverified);
-      CO_ASSIGN_OR_RETURN(
-          const UnverifiedPage partial,
-          co_await store_->ReadPartialMembers(reply.members.page.interval, minimum_address));
-      reply.bytes = Encode(partial);
-    } else {
-      reply.bytes = Encode(UnverifiedPage(unverified));
-      reply.members.page.interval = std::move(unverified.page.interval);
-    }
+                                                     range::BlockCheck::kChecksumOnly));
+    reply.members.page.interval = unverified.page.interval;
+    if (!unverified.page.damage) reply.bytes = Encode(UnverifiedPage(unverified));
   }
   reply.damage = std::exchange(reply.members.page.damage, std::nullopt);
   co_return reply;

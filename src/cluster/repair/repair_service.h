@@ -22,12 +22,16 @@ class RepairService final : public RepairSource {
   // Returns nullopt if it must be called again.
   using ClosedMemberSearch =
       std::function<Task<std::optional<MemberCandidates>>(StorageContext&, MemberInterval)>;
+  // Answers the request of a copy whose applied log has the given history.
+  using OutdatedMemberSearch = std::function<Task<Result<MemberPage>>(
+      StorageContext&, MemberInterval, ChangePosition last_change, EpochHistory)>;
 
   RepairService(Runtime& runtime, ConditionScope conditions, ClosedRecordSearch find_closed_records,
-                ClosedMemberSearch find_closed_members)
+                ClosedMemberSearch find_closed_members, OutdatedMemberSearch find_outdated_members)
       : RepairSource(runtime),
         find_closed_records_(std::move(find_closed_records)),
         find_closed_members_(std::move(find_closed_members)),
+        find_outdated_members_(std::move(find_outdated_members)),
         damage_condition_(conditions, "damaged_file", Severity::kWarning),
         loss_condition_(conditions, "data_loss", Severity::kWarning),
         repairs_ended_(runtime) {}
@@ -42,6 +46,8 @@ class RepairService final : public RepairSource {
 
   Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) override;
   Task<Result<MemberPage>> FetchMembers(MemberInterval interval) override;
+  Task<Result<MemberPage>> FetchOutdatedMembers(MemberInterval interval,
+                                                ChangePosition last_change) override;
   Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval) override;
   bool RequireMoreCandidates() override;
   Task<Result<Buffer>> FetchBatches(LogAddress address, uint64_t max_bytes) override;
@@ -59,16 +65,18 @@ class RepairService final : public RepairSource {
   // The other members that are not superseded, in the order in which to ask them.
   std::vector<Member> ListPeers() const;
   // Returns the first reply with data, or else the damage that all voters have reported.
-  // Appends the `bytes` of the replies with damage to `unverified`.
-  Task<Result<RepairReply>> AskPeers(Subject subject, std::vector<std::string>& unverified);
+  // Appends the replies with damage to `damaged`.
+  Task<Result<RepairReply>> AskPeers(Subject subject, std::vector<RepairReply>& damaged);
   // Chooses among the `unverified` records and this copy's, after all peers have failed with
   // `error`.
   Task<Result<std::string>> ChooseUnverifiedRecord(RecordAddress address,
                                                    std::vector<std::string> unverified,
                                                    Error error);
-  // Chooses among the peers' unverified `pages` and this copy's. Fails if they all differ.
-  Task<Result<MemberPage>> ChooseUnverifiedPage(MemberInterval interval,
-                                                std::vector<VersionedPage> pages);
+  // Combines the `damaged` replies for a prefix of `united.interval`.
+  Task<Result<MemberPage>> UnitePages(MemberPage united, std::vector<RepairReply> damaged);
+  // Brings `pages` to the address that is applied when the task ends.
+  Task<Status> AdvancePages(std::span<VersionedPage> pages);
+  EpochHistory GetAppliedHistory() const;
   // Fails unless `address` is applied soon.
   Task<Status> WaitUntilApplied(LogAddress address);
   Result<RepairReply> MakeSoleVoterReply(const Subject& subject) const;
@@ -84,6 +92,7 @@ class RepairService final : public RepairSource {
 
   ClosedRecordSearch find_closed_records_;
   ClosedMemberSearch find_closed_members_;
+  OutdatedMemberSearch find_outdated_members_;
   StartupFetcher* startup_fetcher_ = nullptr;
   CopyContext* context_ = nullptr;
   Replicator* replicator_ = nullptr;

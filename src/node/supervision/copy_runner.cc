@@ -86,7 +86,9 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   StartupFetcher startup_fetcher(runtime, startup_peers, loop.cluster, identity.shard, identity.id);
   RepairService repair(runtime, options.store.conditions,
                        std::bind_front(&salvage::ClosedRecordFinder::FindRecords, &finder),
-                       std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder));
+                       std::bind_front(&salvage::ClosedMemberFinder::FindMembers, &member_finder),
+                       std::bind_front(&salvage::ClosedMemberFinder::FindOutdatedMembers,
+                                       &member_finder, identity.shard));
   StoreOptions store_options = options.store;
   store_options.repair = &repair;
   store_options.max_unpaged_string_bytes = node.options.max_unpaged_string_bytes;

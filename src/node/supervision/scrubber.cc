@@ -24,7 +24,8 @@ Task<> RequestFormatUpgrade(Store& store, RepairService& repair, const SectionFi
   // A converted file is larger, so the conversion ends before disk space becomes scarce.
   constexpr uint64_t kMinFreeReserveCount = 2;
   const StorageContext& context = store.context();
-  if (file.salt() != 0 || !context.files.writes_salted_files()) co_return;
+  const bool needs_salt = file.salt() == 0 && context.files.writes_salted_files();
+  if (!needs_salt && !StoreRepair(store).HasOlderRunVersion(file)) co_return;
   const Result<uint64_t> free_bytes =
       co_await context.runtime.file_system().GetFreeBytes(context.files.directory());
   const FileRef& data_file = file.data_file();

@@ -36,6 +36,11 @@ Task<Result<MemberCandidates>> RepairSource::FetchCandidates(MemberInterval inte
   co_return MemberCandidates{.interval = std::move(interval)};
 }
 
+Task<Result<MemberPage>> RepairSource::FetchOutdatedMembers(MemberInterval /*interval*/,
+                                                            ChangePosition /*last_change*/) {
+  co_return MakeError(ErrorCode::kNotFound, "the shard has no closed copy");
+}
+
 void RepairSource::ReportDamage(const FileRef& file, const Error& error) {
   const auto [entry, is_new] = damaged_files_.try_emplace(file->id(), DamagedFile{.file = file});
   if (!std::exchange(entry->second.is_intact, false) && !is_new) return;
@@ -82,6 +87,17 @@ const std::string* RepairSource::FindRebuiltBlock(const DataFile& file, uint64_t
   if (damaged == damaged_files_.end()) return nullptr;
   const auto block = damaged->second.rebuilt_blocks.find(offset);
   return block == damaged->second.rebuilt_blocks.end() ? nullptr : &block->second;
+}
+
+void RepairSource::OverlayRebuiltBlocks(const DataFile& file, uint64_t offset,
+                                        std::string& bytes) const {
+  const auto damaged = damaged_files_.find(file.id());
+  if (damaged == damaged_files_.end()) return;
+  for (const auto& [block_offset, block] : damaged->second.rebuilt_blocks) {
+    const uint64_t begin = std::max(offset, block_offset);
+    const uint64_t end = std::min(offset + bytes.size(), block_offset + block.size());
+    if (begin < end) block.copy(&bytes[begin - offset], end - begin, begin - block_offset);
+  }
 }
 
 void RepairSource::RequestScrub() {

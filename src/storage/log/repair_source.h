@@ -14,6 +14,8 @@
 #include <vector>
 
 #include "runtime/async/media_error.h"
+#include "storage/log/change_position.h"
+#include "storage/log/key_space_id.h"
 #include "storage/log/storage_context.h"
 #include "storage/retention/checkpoint.h"
 
@@ -29,11 +31,11 @@ inline Error MakeRecoverableLossError(SlotId slot) {
           fmt::format("another copy can read data of slot {} that is marked as lost", slot)};
 }
 
-// The keys [begin, end) of one ordering of a collection in the range index.
+// The keys [begin, end) of one key space of a collection in the range index.
 struct MemberInterval {
   SlotId slot;
   CollectionId collection;
-  bool is_by_score = false;
+  KeySpaceId space_id = KeySpaceId::kByField;
   std::string begin;
   std::optional<std::string> end;  // Absent if there is no upper bound.
 
@@ -44,14 +46,8 @@ struct MemberInterval {
 struct MemberPage {
   MemberInterval interval;
   std::map<std::string, std::string> members;
-  // If set, `members` is empty and this says why `interval` cannot be read.
+  // If set, this says why `interval` may have further members. Those of the page are current.
   std::optional<Error> damage;
-};
-
-// The members of an interval that a copy with damage in it can still prove.
-struct PartialPage {
-  MemberPage page;
-  std::optional<int64_t> member_count;  // Of all members of the interval, if that is known.
 };
 
 // The versions of the members of an interval that any layer of some copies has. They may be
@@ -106,9 +102,14 @@ class RepairSource {
 
   // The encoded PutRecord, without an expiry, that the key has when the task starts.
   virtual Task<Result<std::string>> FetchRecord(SlotId slot, KeyDigest digest) = 0;
-  // The members as of the address that is applied when the task ends. If no other voter can read
-  // the start of `interval`, the page has one of the first two errors above as its `damage`.
+  // The members as of the address that is applied when the task ends. If no other voter has all
+  // members at the start of `interval`, the page unites those that any copy can read, and has one
+  // of the first two errors above as its `damage`.
   virtual Task<Result<MemberPage>> FetchMembers(MemberInterval interval) = 0;
+  // All members in a prefix of `interval` that a closed copy had, at some position of this copy's
+  // log from `last_change` on. Fails if none can supply them now.
+  virtual Task<Result<MemberPage>> FetchOutdatedMembers(MemberInterval interval,
+                                                        ChangePosition last_change);
   // A prefix of `interval` from all other copies, including learners and closed ones. Fails only
   // with kUnavailable.
   virtual Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval);
@@ -134,6 +135,8 @@ class RepairSource {
   void SetRebuiltBlock(const DataFile& file, uint64_t offset, std::string bytes);
   // Null before SetRebuiltBlock.
   const std::string* FindRebuiltBlock(const DataFile& file, uint64_t offset) const;
+  // Replaces the rebuilt parts of `bytes`, which are those at `offset` of `file`.
+  void OverlayRebuiltBlocks(const DataFile& file, uint64_t offset, std::string& bytes) const;
   // Requests that every file of the current checkpoint is verified at once.
   void RequestScrub();
 

@@ -186,10 +186,10 @@ bool ActiveMemtable::IsRotationCheap() const {
 
 Memtable& ActiveMemtable::GetOrCreateMemtable() {
   if (!memtable_) memtable_ = std::make_unique<Memtable>();
-  for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
-    const size_t write_count = ++writes_since_query_[std::to_underlying(ordering)];
+  for (const KeySpaceId space_id : {KeySpaceId::kByField, KeySpaceId::kByScore}) {
+    const size_t write_count = ++writes_since_query_[std::to_underlying(space_id)];
     memtable_->SetUnsortedLimit(
-        ordering, std::min(write_count / kWritesPerUnsortedEntry, kMaxQueuedUpdateCount));
+        space_id, std::min(write_count / kWritesPerUnsortedEntry, kMaxQueuedUpdateCount));
   }
   return *memtable_;
 }

@@ -36,8 +36,8 @@ class ActiveMemtable {
   }
 
   // Makes the following writes sort `ordering` eagerly. See journal/memtable-sorting.md.
-  void RecordOrderedQuery(Ordering ordering) {
-    writes_since_query_[std::to_underlying(ordering)] = 0;
+  void RecordOrderedQuery(KeySpaceId space_id) {
+    writes_since_query_[std::to_underlying(space_id)] = 0;
   }
 
   // Calls `visit` while the memtable holds only the committed records of `collection`.
@@ -101,7 +101,7 @@ class ActiveMemtable {
   size_t staged_bytes_ = 0;
   size_t committed_count_ = 0;
   std::array<size_t, 2> writes_since_query_{kInitialWriteCount,
-                                            kInitialWriteCount};  // By Ordering.
+                                            kInitialWriteCount};  // By KeySpaceId.
 };
 
 }  // namespace pinkv::range

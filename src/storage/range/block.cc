@@ -7,15 +7,24 @@
 #include "storage/range/key_encoding.h"
 
 namespace pinkv::range {
+namespace {
 
-bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, Ordering ordering) {
+// Inverted for the last entry, so that a damaged block's intact end is known without its directory.
+uint32_t ComputeEntryChecksum(std::string_view encoded, uint64_t block_seed, size_t offset,
+                              bool is_last) {
+  const auto checksum = static_cast<uint32_t>(ComputeChecksum(encoded, block_seed + offset));
+  return is_last ? ~checksum : checksum;
+}
+
+}  // namespace
+
+bool Block::Verify(std::string_view bytes, uint64_t checksum_seed, KeySpaceId space_id) {
   if (bytes.size() < kTrailerBytes) return false;
   const std::string_view content = bytes.substr(0, bytes.size() - sizeof(uint64_t));
   if (ComputeChecksum(content, checksum_seed) != LoadFixed<uint64_t>(content.end())) return false;
   const Block block(bytes);
-  if (block.count_ == 0 || block.data_size_ > bytes.size()) return false;
-  const size_t min_key_size =
-      ordering == Ordering::kByScore ? ScoreKey::kMinSize : FieldKey::kMinSize;
+  if (block.count_ == 0 || !block.HasDirectoryWithin(bytes.size())) return false;
+  const size_t min_key_size = GetMinKeySize(space_id);
   for (size_t index = 0; index < block.count_; ++index) {
     if (!block.IsWellFormed(index) || block.GetKey(index).size() < min_key_size) return false;
   }
@@ -28,13 +37,40 @@ bool Block::IsWellFormed(size_t index) const {
   if (offset >= end_offset || end_offset > data_size_) return false;
   // The directory follows the data, so a long key's size is within the block.
   const std::string_view key = GetKey(index);
-  return (key.data() - data_) + key.size() <= end_offset &&
-         std::abs(weight_sum - SumWeightsBefore(index)) <= 1;
+  const int weight = weight_sum - SumWeightsBefore(index);
+  const size_t key_end = (key.data() - data_) + key.size();
+  if (key_end > end_offset || std::abs(weight) > 1) return false;
+  if (version_ == RunVersion::kVersion1) return true;
+  // Most values are short.
+  if (const auto header = static_cast<uint8_t>(data_[key_end]); header < 0x80) {
+    return key_end + 1 + header / kKindCount + sizeof(uint32_t) == end_offset;
+  }
+  ByteReader reader({data_ + offset, end_offset - offset});
+  ParseEntry(reader);
+  return reader.ok() && reader.remaining().size() == sizeof(uint32_t);
 }
 
-size_t Block::GetEncodedSize(const Entry& entry) {
-  return 1 + (entry.key.size() >= kLongKeyMarker ? sizeof(uint32_t) : 0) + entry.key.size() +
-         entry.value.size() + sizeof(DirectoryEntry);
+Entry Block::ParseEntry(ByteReader& reader) {
+  const auto key_size = reader.ReadFixed<uint8_t>();
+  const std::string_view key =
+      reader.ReadBytes(key_size == kLongKeyMarker ? reader.ReadFixed<uint32_t>() : key_size);
+  const uint64_t header = reader.ReadVarint();
+  const auto kind = static_cast<int>(header % kKindCount);
+  return {key, reader.ReadBytes(header / kKindCount), kind == kAbsenceKind ? 0 : kind - 1,
+          kind == kAbsenceKind};
+}
+
+std::optional<Block::IntactEntry> Block::ReadIntactEntry(std::string_view bytes, size_t offset,
+                                                         uint64_t checksum_seed) {
+  ByteReader reader(bytes.substr(offset));
+  const Entry entry = ParseEntry(reader);
+  const size_t checksum_offset = bytes.size() - reader.remaining().size();
+  const auto stored = reader.ReadFixed<uint32_t>();
+  if (!reader.ok() || entry.key.empty()) return std::nullopt;
+  const uint32_t expected = ComputeEntryChecksum(bytes.substr(offset, checksum_offset - offset),
+                                                 checksum_seed, offset, /*is_last=*/false);
+  if (stored != expected && stored != ~expected) return std::nullopt;
+  return IntactEntry{entry, checksum_offset + sizeof(uint32_t), stored != expected};
 }
 
 size_t Block::FindLowerBound(std::string_view key, EntryRange likely) const {
@@ -81,15 +117,21 @@ void BlockBuilder::Add(const Entry& entry) {
     StoreFixed(output, static_cast<uint32_t>(entry.key.size()));
     output += sizeof(uint32_t);
   }
-  // The value follows its key in a block and in a memtable, so one copy usually suffices.
-  const bool is_contiguous = entry.key.end() == entry.value.begin();
-  output =
-      std::copy(entry.key.begin(), is_contiguous ? entry.value.end() : entry.key.end(), output);
-  if (!is_contiguous) output = std::copy(entry.value.begin(), entry.value.end(), output);
-  data_size_ = output - buffer_.data();
+  output = std::copy(entry.key.begin(), entry.key.end(), output);
+  if (version_ == RunVersion::kVersion2) {
+    const bool marks_absence = entry.marks_absence && entry.weight == 0;
+    size_t header = entry.value.size() * Block::kKindCount +
+                    (marks_absence ? Block::kAbsenceKind : entry.weight + 1);
+    for (; header >= 0x80; header >>= 7) *output++ = static_cast<char>(header | 0x80);
+    *output++ = static_cast<char>(header);
+  }
+  output = std::copy(entry.value.begin(), entry.value.end(), output);
+  // Finish stores the checksum.
+  data_size_ = output - buffer_.data() + (version_ == RunVersion::kVersion2 ? sizeof(uint32_t) : 0);
 }
 
 size_t BlockBuilder::AddEntries(const Block& block, EntryRange range) {
+  if (block.version() != version_) return 0;
   const auto get_size = [&] {
     return data_size_ + block.GetByteCount(range) + Block::kTrailerBytes +
            (directory_.size() + range.end - range.begin) * sizeof(Block::DirectoryEntry);
@@ -118,10 +160,22 @@ BlockWeights BlockBuilder::ComputeWeights() const {
   return weights;
 }
 
+void BlockBuilder::StoreEntryChecksums(uint64_t checksum_seed) {
+  for (size_t index = 0; index < directory_.size(); ++index) {
+    const bool is_last = index + 1 == directory_.size();
+    const size_t offset = directory_[index].offset;
+    const size_t end = (is_last ? data_size_ : directory_[index + 1].offset) - sizeof(uint32_t);
+    StoreFixed(&buffer_[end], ComputeEntryChecksum({&buffer_[offset], end - offset}, checksum_seed,
+                                                   offset, is_last));
+  }
+}
+
 std::string_view BlockBuilder::Finish(uint64_t checksum_seed) {
+  if (version_ == RunVersion::kVersion2) StoreEntryChecksums(checksum_seed);
   const size_t directory_size = directory_.size() * sizeof(Block::DirectoryEntry);
   std::memcpy(&buffer_[data_size_], directory_.data(), directory_size);
-  StoreFixed(&buffer_[data_size_ + directory_size], static_cast<uint16_t>(directory_.size()));
+  StoreFixed(&buffer_[data_size_ + directory_size],
+             Block::EncodeCount(directory_.size(), version_));
   const std::string_view content(buffer_.data(), data_size_ + directory_size + sizeof(uint16_t));
   StoreFixed(&buffer_[content.size()], ComputeChecksum(content, checksum_seed));
   data_size_ = 0;

@@ -1,12 +1,12 @@
 #include "storage/range/block_group.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/serialization.h"
 
 namespace pinkv::range {
 namespace {
-
-constexpr uint64_t kFormatVersion = 1;
 
 void DecodeBlocks(ByteReader& reader, size_t block_count, BlockGroup& group) {
   if (block_count == 0 || block_count > kMaxBlocksPerGroup) return reader.MarkInvalid();
@@ -21,11 +21,21 @@ void DecodeBlocks(ByteReader& reader, size_t block_count, BlockGroup& group) {
   group.separators.shrink_to_fit();
 }
 
+void DecodeLastChanges(ByteReader& reader, GroupIndex& index) {
+  for (size_t first_block = 0; const StoredExtent& extent : index.extents) {
+    const Epoch epoch{reader.ReadVarint()};
+    index.group->SetLastChange(first_block, {epoch, LogAddress{reader.ReadVarint()}});
+    first_block += extent.block_count;
+  }
+  index.group->last_changes.shrink_to_fit();
+}
+
 }  // namespace
 
 size_t BlockGroup::GetMemoryBytes() const {
   return sizeof(BlockGroup) + blocks.capacity() * (sizeof(BlockInfo) + sizeof(uint64_t)) +
-         separators.capacity() + filter.capacity();
+         separators.capacity() + filter.capacity() +
+         last_changes.capacity() * sizeof(decltype(last_changes)::value_type);
 }
 
 void BlockGroup::AddBlock(std::string_view separator, size_t size, BlockWeights weights) {
@@ -40,6 +50,16 @@ void BlockGroup::AddBlock(std::string_view separator, size_t size, BlockWeights 
                     .weights = weights});
 }
 
+void BlockGroup::SetLastChange(size_t first_block, ChangePosition position) {
+  if (position != GetLastChange(first_block)) last_changes.emplace_back(first_block, position);
+}
+
+ChangePosition BlockGroup::GetLastChange(size_t block_index) const {
+  const auto next = std::ranges::partition_point(
+      last_changes, [&](const auto& change) { return change.first <= block_index; });
+  return next == last_changes.begin() ? ChangePosition{} : std::prev(next)->second;
+}
+
 void BlockGroup::DescribeEncodedIndex(std::string_view bytes) {
   index_size = static_cast<uint32_t>(bytes.size());
   index_checksum = LoadFixed<uint32_t>(bytes.end() - sizeof(uint32_t));
@@ -48,7 +68,7 @@ void BlockGroup::DescribeEncodedIndex(std::string_view bytes) {
 std::string EncodeGroupIndex(const GroupIndex& index, uint64_t checksum_seed) {
   const BlockGroup& group = *index.group;
   std::string bytes;
-  AppendVarint(bytes, kFormatVersion);
+  EncodeValue(bytes, group.version);
   EncodeValue(bytes, index.previous_index_size);
   EncodeValue(bytes, index.extents);
   for (size_t block_index = 0; block_index < group.blocks.size(); ++block_index) {
@@ -57,6 +77,14 @@ std::string EncodeGroupIndex(const GroupIndex& index, uint64_t checksum_seed) {
     AppendFixed(bytes, group.blocks[block_index].weights);
   }
   AppendLengthPrefixed(bytes, group.filter);
+  if (group.version == RunVersion::kVersion2) {
+    for (size_t first_block = 0; const StoredExtent& extent : index.extents) {
+      const auto [epoch, address] = group.GetLastChange(first_block);
+      EncodeValue(bytes, std::pair(epoch, address));
+      first_block += extent.block_count;
+    }
+    EncodeValue(bytes, index.tombstones);
+  }
   AppendFixed(bytes, ComputeChecksum(bytes, checksum_seed));
   return bytes;
 }
@@ -68,20 +96,30 @@ Result<GroupIndex> DecodeGroupIndex(std::string_view bytes, uint64_t checksum_se
     return MakeError(ErrorCode::kCorruption, "block index has a wrong checksum");
   }
   ByteReader reader(content);
-  if (const uint64_t version = reader.ReadVarint(); version != kFormatVersion) {
-    return MakeError(ErrorCode::kUnsupportedVersion, "block index has version {}, expected {}",
-                     version, kFormatVersion);
+  const uint64_t version = reader.ReadVarint();
+  const bool is_version_2 = version == std::to_underlying(RunVersion::kVersion2);
+  if (!is_version_2 && version != std::to_underlying(RunVersion::kVersion1)) {
+    return MakeError(ErrorCode::kUnsupportedVersion, "block index has version {}, expected 1 or 2",
+                     version);
   }
   GroupIndex index;
+  index.group->version = static_cast<RunVersion>(version);
   DecodeValue(reader, index.previous_index_size);
   DecodeValue(reader, index.extents);
   size_t block_count = 0;
   for (const StoredExtent& extent : index.extents) {
-    if (extent.block_count == 0 || extent.ordering > Ordering::kByScore) reader.MarkInvalid();
+    if (extent.block_count == 0 || !IsValidKeySpace(extent.space_id) ||
+        (!is_version_2 && extent.space_id > KeySpaceId::kByScore)) {
+      reader.MarkInvalid();
+    }
     block_count += extent.block_count;
   }
   DecodeBlocks(reader, block_count, *index.group);
   index.group->filter = reader.ReadLengthPrefixed();
+  if (is_version_2) {
+    DecodeLastChanges(reader, index);
+    DecodeValue(reader, index.tombstones);
+  }
   index.group->DescribeEncodedIndex(bytes);
   if (!reader.ok() || !reader.empty()) {
     return MakeError(ErrorCode::kCorruption, "block index is malformed");

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "storage/files/section_file.h"
+#include "storage/log/change_position.h"
 #include "storage/range/block.h"
 #include "storage/range/block_cache.h"
 
@@ -15,18 +17,18 @@ namespace pinkv::range {
 struct BlockInfo {
   // `bytes` are verified.
   void AddToCache(BlockCache& cache, std::string_view bytes) const {
-    entry_count = Block(bytes).count();
+    stored_count = Block(bytes).GetStoredCount();
     cache.Insert(cached, bytes);
   }
   // Requires cached.is_cached().
-  Block GetCachedBlock() const { return {{cached.GetBytes(), size}, entry_count}; }
+  Block GetCachedBlock() const { return {{cached.GetBytes(), size}, stored_count}; }
 
   uint32_t separator_end = 0;  // In BlockGroup::separators.
   uint32_t offset = 0;         // From the start of the group.
   uint32_t size = 0;
   int32_t weight_before = 0;  // Of the group's earlier blocks.
   BlockWeights weights;
-  mutable uint16_t entry_count = 0;  // Known once the block is cached.
+  mutable uint16_t stored_count = 0;  // Known once the block is cached.
   mutable BlockCache::Handle cached;
 };
 
@@ -42,6 +44,10 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   }
   size_t GetMemoryBytes() const;
   void AddBlock(std::string_view separator, size_t size, BlockWeights weights);
+  // Applies to the blocks from `first_block` on, which is above that of earlier calls.
+  void SetLastChange(size_t first_block, ChangePosition position);
+  // As the file stores it. See ChangeTracker.
+  ChangePosition GetLastChange(size_t block_index) const;
   // Sets index_size and index_checksum.
   void DescribeEncodedIndex(std::string_view bytes);
 
@@ -50,17 +56,30 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   uint64_t offset_in_section = 0;
   uint32_t index_size = 0;
   uint32_t index_checksum = 0;  // The last four bytes of the encoded index.
+  RunVersion version = RunVersion::kVersion1;
   std::vector<BlockInfo> blocks;
   std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
   std::string separators;
   std::string filter;
+  // By first block. Adjacent extents with one position share an element.
+  std::vector<std::pair<size_t, ChangePosition>> last_changes;
 };
 
 // The blocks of one key space within a group, as the index stores them.
 struct StoredExtent {
   CollectionId collection;
-  Ordering ordering = Ordering::kByField;
+  KeySpaceId space_id = KeySpaceId::kByField;
   uint16_t block_count = 0;
+};
+
+// Removes the keys [begin, end) of one key space from all older layers.
+struct RangeTombstone {
+  CollectionId collection;
+  KeySpaceId space_id = KeySpaceId::kByField;
+  std::string begin;
+  std::optional<std::string> end;  // Absent if there is no upper bound.
+  uint64_t removed_count = 0;      // The older layers' total weight in the interval.
+  ChangePosition position;
 };
 
 // The content of a group's index, which follows its blocks on disk.
@@ -68,6 +87,8 @@ struct GroupIndex {
   std::shared_ptr<BlockGroup> group = std::make_shared<BlockGroup>();
   std::vector<StoredExtent> extents;
   uint32_t previous_index_size = 0;  // 0 in the first group of a section.
+  // Version 2 only. No query applies them yet, so LoadRuns refuses an index that has one.
+  std::vector<RangeTombstone> tombstones;
 };
 
 inline constexpr size_t kMaxBlocksPerGroup = 512;

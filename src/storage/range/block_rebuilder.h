@@ -2,13 +2,13 @@
 // that damaged, outdated and closed copies still have. See journal/record-repair.md.
 //
 // Invariant: no version is trusted. A rebuilt block is used only if it has the 64-bit checksum that
-// the damaged block stores, or gives its chunks the 64-bit checksums of the file's directory.
+// the damaged block stores. In an unsalted file, PageReader also requires those of its chunks.
 #pragma once
 
 #include <functional>
 
 #include "runtime/async/task_scope.h"
-#include "storage/range/block_candidates.h"
+#include "storage/range/page_reader.h"
 #include "storage/range/run_set.h"
 
 namespace pinkv::range {
@@ -34,20 +34,22 @@ class BlockRebuilder {
  private:
   // The readable entries of each layer, from newest to oldest. Shortens `interval` to their prefix.
   Task<std::vector<LayerPage>> ReadLayers(PageReader& reader, MemberInterval& interval);
-  std::vector<PageBlock> ListUntriedBlocks(std::span<const LayerPage> layers) const;
+  // Oldest first. A block of an unsalted file stands for all blocks of its chunks.
+  std::vector<PageBlock> ListDamagedBlocks(std::span<const LayerPage> layers, SlotId slot) const;
+  void AppendBlocks(const SectionFile& file, SlotId slot, FileRange range,
+                    std::vector<PageBlock>& blocks) const;
+  // Null unless an attempt has ended, and empty if all have failed.
+  const std::string* FindRebuiltBytes(const PageBlock& block) const;
+  bool HasUntriedBlock(std::span<const PageBlock> blocks) const;
   // Records each outcome in the RepairSource. Never waits for another copy's rebuild.
-  Task<Status> RebuildBlocks(std::vector<PageBlock> blocks);
-  Task<Result<BlockGuesses>> GuessBlock(PageBlock block);
-  // Returns the guess that makes the chunks of `block` intact, or an empty string.
-  Task<Result<std::string>> VerifyWithChunks(PageBlock block, BlockGuesses guesses);
-  std::vector<PageBlock> ListBlocks(const SectionFile& file, SlotId slot, FileRange range) const;
+  Task<Status> RebuildBlocks(SlotId slot, std::vector<PageBlock> blocks);
+  // Returns an empty string if the block is intact, or cannot be rebuilt.
+  Task<Result<std::string>> RebuildBlock(SlotId slot, PageBlock block);
 
   StorageContext& context_;
   const RunSet& runs_;
   MemtableVisitor visit_memtables_;
   Semaphore mutex_;
-  // By file and offset. Each damaged block of a chunk needs the guesses for the others.
-  std::map<std::pair<FileId, uint64_t>, BlockGuesses> recent_guesses_;
   TaskScope task_;
 };
 

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "storage/range/bit_correction.h"
-#include "storage/range/block_candidates.h"
 #include "storage/range/damaged_block.h"
 
 namespace pinkv::range {
@@ -14,7 +13,7 @@ namespace {
 struct StoredBlock {
   FileRange range;
   uint64_t seed = 0;
-  Ordering ordering = Ordering::kByField;
+  KeySpaceId space_id = KeySpaceId::kByField;
   CollectionId collection;
   const BlockGroup* group = nullptr;
   size_t index = 0;  // In `group`.
@@ -32,7 +31,7 @@ std::vector<StoredBlock> ListBlocks(std::span<const GroupIndex> indexes, FileRan
         blocks.push_back({{offset, offset + block->size},
                           ComputeBlockSeed(group.file->salt(), extent.collection,
                                            group.offset_in_section + block->offset),
-                          extent.ordering,
+                          extent.space_id,
                           extent.collection,
                           &group,
                           static_cast<size_t>(block - group.blocks.begin())});
@@ -49,18 +48,18 @@ Task<bool> IsPreviousBlockIntact(std::span<const GroupIndex> indexes, const Stor
   const FileRange range = previous.range;
   const Result<Buffer> bytes =
       co_await indexes.front().group->file->data_file()->file().Read(range.begin, range.size());
-  co_return bytes&& Block::Verify(bytes->view(), previous.seed, previous.ordering);
+  co_return bytes&& Block::Verify(bytes->view(), previous.seed, previous.space_id);
 }
 
 PageBlock MakePageBlock(std::span<const GroupIndex> indexes, const StoredBlock& stored) {
   PageBlock block{
       stored.group->shared_from_this(),
-      {.collection = stored.collection, .group = stored.group, .ordering = stored.ordering},
+      {.collection = stored.collection, .group = stored.group, .space_id = stored.space_id},
       stored.index,
       std::nullopt};
   const std::vector<StoredBlock> later = ListBlocks(indexes, {stored.range.end, UINT64_MAX});
   if (!later.empty() && later.front().collection == stored.collection &&
-      later.front().ordering == stored.ordering) {
+      later.front().space_id == stored.space_id) {
     block.end = later.front().group->GetSeparator(later.front().index);
   }
   return block;
@@ -82,7 +81,7 @@ Task<LayerPage> ReadOlderLayer(RunRef run, const PageBlock& block, MemberInterva
       const Entry entry = view.GetEntry(index);
       if (!interval.Contains(entry.key) || !block.MayContain(entry.key)) continue;
       layer.entries.emplace(entry.key,
-                            LayerSum{std::string(entry.value), entry.weight, entry.weight < 0});
+                            LayerSum{std::string(entry.value), entry.weight, entry.IsRemoval()});
     }
   } while (slice.Advance(position, Direction::kAscending) &&
            interval.Contains(position.group().GetSeparator(position.block_index)));
@@ -90,44 +89,29 @@ Task<LayerPage> ReadOlderLayer(RunRef run, const PageBlock& block, MemberInterva
 }
 
 // The newer runs and the log are not loaded yet, so their changes may be taken for the block's.
-Task<std::vector<std::string>> GuessBlock(Executor& executor, RepairSource& repair, SlotId slot,
-                                          PageBlock block, std::string stored,
-                                          std::span<const RunRef> older_runs) {
-  MemberInterval remaining =
-      MakeWholeInterval({{slot, block.extent.collection}, block.extent.ordering});
-  remaining.begin = block.group->GetSeparator(block.block_index);
-  remaining.end = block.end;
-  BlockCandidates sequences(block);
-  std::optional<DamagedBlock> damaged;
-  if (!remaining.is_by_score) damaged.emplace(block, /*salt=*/0, stored);
+Task<std::string> GuessBlock(Executor& executor, RepairSource& repair, SlotId slot, PageBlock block,
+                             std::string stored, std::span<const RunRef> older_runs) {
+  MemberInterval remaining = block.GetInterval(slot);
+  DamagedBlock damaged(block, /*salt=*/0, std::move(stored));
   while (true) {
     Result<MemberCandidates> page = co_await repair.FetchCandidates(remaining);
     if (!page) co_return {};
-    std::vector<LayerPage> layers(1);  // The first is that of `block`.
+    std::vector<LayerPage> layers;
     for (const RunRef& run : std::views::reverse(older_runs)) {
       layers.push_back(co_await ReadOlderLayer(run, block, page->interval));
     }
-    sequences.AddPage(*page, layers, 0);
-    // A peer of version 0.3 omits removals, and so does one that has merged its runs.
+    // A peer that has merged its runs omits removals.
     for (const LayerPage& layer : layers) {
       for (const auto& [key, sum] : layer.entries) {
         if (!page->versions.contains(key)) page->AddVersion(key, std::nullopt);
       }
     }
-    if (damaged) AddVersions(*damaged, *page, layers);
+    AddVersions(damaged, *page, layers);
     if (page->interval.end == remaining.end) break;
     remaining.begin = std::move(*page->interval.end);
   }
-  BlockGuesses guesses = co_await sequences.MakeGuesses(executor, std::move(stored));
-  if (damaged && !guesses.is_verified) {
-    if (std::string rebuilt = co_await damaged->Rebuild(executor); !rebuilt.empty()) {
-      co_return {std::move(rebuilt)};
-    }
-    if (std::string guess = damaged->MakeGuess(); !guess.empty()) {
-      guesses.blocks.push_back(std::move(guess));
-    }
-  }
-  co_return std::move(guesses.blocks);
+  std::string rebuilt = co_await damaged.Rebuild(executor);
+  co_return rebuilt.empty() ? damaged.MakeGuess() : rebuilt;
 }
 
 }  // namespace
@@ -149,7 +133,7 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
     return bytes->Slice(block.range.begin - begin, block.range.size());
   };
   const auto is_block_intact = [&](const StoredBlock& block) {
-    return Block::Verify(slice_block(block).view(), block.seed, block.ordering);
+    return Block::Verify(slice_block(block).view(), block.seed, block.space_id);
   };
   const auto damaged_count = std::ranges::count_if(blocks, std::not_fn(is_block_intact));
   if (damaged_count == 0) co_return ChunkDamage::kInvisible;
@@ -163,7 +147,7 @@ Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> i
       co_return corrected.has_value();
     }
     const Buffer stored = slice_block(block);
-    const auto is_intact = [&] { return Block::Verify(stored.view(), block.seed, block.ordering); };
+    const auto is_intact = [&] { return Block::Verify(stored.view(), block.seed, block.space_id); };
     co_return co_await CorrectWrongByte(executor, {stored.data(), stored.size()}, is_intact) &&
         (damaged_count > 1 || is_chunk_intact());
   };
@@ -201,30 +185,20 @@ Task<bool> VerifyWithRebuiltBlocks(Executor& executor, RepairSource& repair,
   const Result<Buffer> bytes = co_await file.data_file()->file().Read(begin, end - begin);
   if (!bytes) co_return false;
   std::string image(bytes->view());
-  std::map<uint64_t, std::vector<std::string>> guesses_by_offset;
-  size_t variant_count = 1;
   for (const StoredBlock& block : blocks) {
     std::string stored = image.substr(block.range.begin - begin, block.range.size());
-    if (Block::Verify(stored, block.seed, block.ordering)) continue;
-    std::vector<std::string> guesses = co_await GuessBlock(
+    if (Block::Verify(stored, block.seed, block.space_id)) continue;
+    const std::string guess = co_await GuessBlock(
         executor, repair, slot, MakePageBlock(indexes, block), std::move(stored), older_runs);
     // Without a guess the stored bytes remain, because its damage may be in another chunk.
-    if (guesses.empty()) {
+    if (guess.empty()) {
       if (block.range.begin >= chunk.begin && block.range.end <= chunk.end) co_return false;
       continue;
     }
-    variant_count = std::max(variant_count, guesses.size());
-    guesses_by_offset.emplace(block.range.begin - begin, std::move(guesses));
+    image.replace(block.range.begin - begin, guess.size(), guess);
   }
-  for (size_t variant = 0; variant < variant_count; ++variant) {
-    for (const auto& [offset, guesses] : guesses_by_offset) {
-      const std::string& guess = guesses[variant % guesses.size()];
-      image.replace(offset, guess.size(), guess);
-    }
-    const std::string_view chunk_bytes = std::string_view(image).substr(chunk.begin - begin);
-    if (file.CountIntactBytes(chunk.begin, chunk_bytes) > 0) co_return true;
-  }
-  co_return false;
+  co_return file.CountIntactBytes(chunk.begin,
+                                  std::string_view(image).substr(chunk.begin - begin)) > 0;
 }
 
 }  // namespace pinkv::range

@@ -97,13 +97,13 @@ BatchVector<CountedTree::Node*> CountedTree::DescendTogether(const Probes& probe
 
 uint32_t CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                                   const std::optional<std::string_view>& value) {
-  return Enqueue(Ordering::kByScore, {CreatePayload(key, value.value_or("")), space,
-                                      static_cast<int16_t>(weight_delta), value.has_value()});
+  return Enqueue(KeySpaceId::kByScore, {CreatePayload(key, value.value_or("")), space,
+                                        static_cast<int16_t>(weight_delta), value.has_value()});
 }
 
 bool CountedTree::ReplaceQueuedKey(uint32_t number, uint32_t space, std::string_view old_key,
                                    std::string_view new_key) {
-  const UpdateQueue& queue = queues_[std::to_underlying(Ordering::kByScore)];
+  const UpdateQueue& queue = queues_[std::to_underlying(KeySpaceId::kByScore)];
   const auto index = static_cast<uint32_t>(number - (queue.added_count - queue.updates.size()));
   if (index >= queue.updates.size()) return false;
   const QueuedUpdate& update = queue.updates[index];
@@ -132,13 +132,13 @@ Payload* CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int we
   payload->weight = weight;
   current = weight == 0 && !value ? nullptr : payload;
   index_.Assign(hash, key, current);
-  Enqueue(Ordering::kByField,
+  Enqueue(KeySpaceId::kByField,
           {payload, space, static_cast<int16_t>(weight_delta), value.has_value()});
   return current;
 }
 
-uint32_t CountedTree::Enqueue(Ordering ordering, const QueuedUpdate& update) {
-  UpdateQueue& queue = queues_[std::to_underlying(ordering)];
+uint32_t CountedTree::Enqueue(KeySpaceId space_id, const QueuedUpdate& update) {
+  UpdateQueue& queue = queues_[std::to_underlying(space_id)];
   queue.updates.push_back(update);
   queue.payload_bytes += update.payload->GetSize();
   const auto number = static_cast<uint32_t>(queue.added_count++);
@@ -149,8 +149,8 @@ uint32_t CountedTree::Enqueue(Ordering ordering, const QueuedUpdate& update) {
   return number;
 }
 
-void CountedTree::CompleteUpdates(Ordering ordering, size_t max_count) {
-  UpdateQueue& queue = queues_[std::to_underlying(ordering)];
+void CountedTree::CompleteUpdates(KeySpaceId space_id, size_t max_count) {
+  UpdateQueue& queue = queues_[std::to_underlying(space_id)];
   for (size_t count = 0; count < max_count && !queue.updates.empty(); count += kMaxBatchKeyCount) {
     CompleteBatch(queue);
   }

@@ -1,7 +1,7 @@
 // A B+-tree of weighted entries with prefix sums, ordered by (space index, key).
 //
 // Updates are queued and then descend together, so that their cache misses overlap. There is one
-// queue per Ordering. Every query except Find requires that the queue of its space is empty.
+// queue per KeySpaceId. Every query except Find requires that the queue of its space is empty.
 //
 // Invariants:
 //   - An inner node stores the total weight of each child.
@@ -50,7 +50,7 @@ class CountedTree {
   CountedTree();
 
   // Adds `weight_delta` to the key's weight and replaces its value, through the queue of
-  // Ordering::kByScore. An entry with weight 0 and no `value` is removed. Returns the number of
+  // KeySpaceId::kByScore. An entry with weight 0 and no `value` is removed. Returns the number of
   // the update, which wraps around.
   uint32_t QueueUpdate(uint32_t space, std::string_view key, int weight_delta,
                        const std::optional<std::string_view>& value);
@@ -58,19 +58,19 @@ class CountedTree {
   // true. The keys have the same size, and no later update has either.
   bool ReplaceQueuedKey(uint32_t number, uint32_t space, std::string_view old_key,
                         std::string_view new_key);
-  // QueueUpdate for a space in which Find is used, through the queue of Ordering::kByField. Find
+  // QueueUpdate for a space in which Find is used, through the queue of KeySpaceId::kByField. Find
   // sees the update at once. Returns the key's entry, or null if it has none.
   Payload* UpdateIndexed(uint32_t space, std::string_view key, int weight_delta,
                          const std::optional<std::string_view>& value);
   // A queue of `update_count` updates stops growing. At most kMaxQueuedUpdateCount.
-  void SetQueueLimit(Ordering ordering, size_t update_count) {
-    queues_[std::to_underlying(ordering)].limit = update_count;
+  void SetQueueLimit(KeySpaceId space_id, size_t update_count) {
+    queues_[std::to_underlying(space_id)].limit = update_count;
   }
-  bool HasQueuedUpdates(Ordering ordering) const {
-    return !queues_[std::to_underlying(ordering)].updates.empty();
+  bool HasQueuedUpdates(KeySpaceId space_id) const {
+    return !queues_[std::to_underlying(space_id)].updates.empty();
   }
   // Completes about `max_count` of the oldest updates.
-  void CompleteUpdates(Ordering ordering, size_t max_count = SIZE_MAX);
+  void CompleteUpdates(KeySpaceId space_id, size_t max_count = SIZE_MAX);
   // True once a completed update has taken a weight outside [-1, 1].
   bool has_invalid_weight() const { return has_invalid_weight_; }
 
@@ -134,7 +134,7 @@ class CountedTree {
   BatchVector<Node*> DescendTogether(const Probes& probes, Visitor visit) const;
   // Includes all lower spaces.
   int64_t SumWeightsBefore(const Probe& probe) const;
-  uint32_t Enqueue(Ordering ordering, const QueuedUpdate& update);
+  uint32_t Enqueue(KeySpaceId space_id, const QueuedUpdate& update);
   void CompleteBatch(UpdateQueue& queue);
   // Whether `path` still leads to `leaf`, and the leaf has lost no key range in this batch.
   bool IsPathCurrent(const Path& path, const Node* leaf) const;

@@ -70,22 +70,19 @@ bool AdvanceSubset(std::vector<size_t>& subset, size_t count) {
 
 }  // namespace
 
-bool IsFieldKey(std::string_view key) {
-  return key.size() >= FieldKey::kMinSize &&
-         std::byteswap(LoadFixed<uint32_t>(key.begin())) == HashField(FieldKey::DecodeMember(key));
-}
-
-std::vector<Entry> ListSurvivingEntries(std::string_view bytes) {
+std::vector<Entry> ListSurvivingEntries(std::string_view bytes, RunVersion version) {
   std::vector<Entry> entries;
   const Block block(bytes);
-  if (Block::kTrailerBytes + block.count() * Block::GetEncodedSize({}) <= bytes.size()) {
+  if (block.version() == version && block.HasDirectoryWithin(bytes.size())) {
     for (size_t index = 0; index < block.count(); ++index) {
       if (block.IsWellFormed(index) && IsFieldKey(block.GetKey(index))) {
         entries.push_back(block.GetEntry(index));
       }
     }
   }
-  std::ranges::copy(ScanEntries(bytes), std::back_inserter(entries));
+  if (version == RunVersion::kVersion1) {
+    std::ranges::copy(ScanEntries(bytes), std::back_inserter(entries));
+  }
   std::ranges::sort(entries, {},
                     [](const Entry& entry) { return std::pair(entry.key, entry.weight); });
   entries.erase(std::ranges::unique(entries, {}, &Entry::key).begin(), entries.end());
@@ -98,12 +95,20 @@ DamagedBlock::DamagedBlock(PageBlock block, uint32_t salt, std::string stored)
       checksum_seed_(
           ComputeBlockSeed(salt, block_.extent.collection,
                            block_.group->offset_in_section + block_.position().info().offset)) {
-  for (const Entry& entry : ListSurvivingEntries(stored_)) {
+  const auto add_choice = [&](const Entry& entry, bool is_proven) {
     const uint64_t offset = entry.key.data() - stored_.data();
-    choices_[std::string(entry.key)] = {
-        .options = {{std::string(entry.value), entry.weight}},
-        .stored_range = {offset, offset + entry.key.size() + entry.value.size()},
-        .is_framed = entry.weight != kUnknownWeight};
+    choices_.try_emplace(
+        std::string(entry.key),
+        Choice{.options = {{std::string(entry.value), entry.weight, true, entry.marks_absence}},
+               .stored_range = {offset, offset + (entry.value.end() - entry.key.begin())},
+               .is_framed = entry.weight != kUnknownWeight,
+               .is_confirmed = is_proven,
+               .is_proven = is_proven});
+  };
+  for (const Entry& entry : block_.FindIntactEntries(stored_, salt)) add_choice(entry, true);
+  if (block_.extent.space_id != KeySpaceId::kByField) return;
+  for (const Entry& entry : ListSurvivingEntries(stored_, block_.group->version)) {
+    add_choice(entry, false);
   }
 }
 
@@ -115,9 +120,10 @@ void DamagedBlock::AddVersions(const std::string& key, std::span<const Version> 
   };
   const auto next = choices_.lower_bound(key);
   const bool has_survived = next != choices_.end() && next->first == key;
+  if (has_survived && next->second.is_proven) return;
   if (added_bytes_ > kMaxVersionFactor * stored_.size() + kMaxExcessBytes) versions = {};
   if (!has_survived) {
-    if (versions.empty() || !block_.MayContain(key)) return;
+    if (versions.empty() || !block_.MayHide(key)) return;
     // Only the size of the next key separates the two entries.
     if (next != choices_.begin() && next != choices_.end() && std::prev(next)->second.is_framed &&
         std::prev(next)->second.stored_range.end + 1 == next->second.stored_range.begin) {
@@ -183,15 +189,16 @@ std::string DamagedBlock::BuildBlock(std::span<const Edit> edits) const {
     ++index;
     if (!option->is_present) continue;
     // AddVersions has seen every key that has an older version.
-    entries.push_back({key, option->value, option->weight == kUnknownWeight ? 1 : option->weight});
-    size += Block::GetEncodedSize(entries.back());
+    entries.push_back({key, option->value, option->weight == kUnknownWeight ? 1 : option->weight,
+                       option->marks_absence});
+    size += Block::GetEncodedSize(entries.back(), block_.group->version);
     weight += entries.back().weight;
   }
   if (size != stored_.size() || weight != block_.position().info().weights.total ||
       entries.empty() || (entries.size() > 1 && size > kTargetBlockBytes)) {
     return {};
   }
-  BlockBuilder builder;
+  BlockBuilder builder(block_.group->version);
   for (const Entry& entry : entries) builder.Add(entry);
   return std::string(builder.Finish(checksum_seed_));
 }
@@ -216,7 +223,7 @@ Task<std::string> DamagedBlock::SearchEdits(Executor& executor) const {
     selected.clear();
     for (const size_t index : subset) selected.push_back(edits[index]);
     std::string bytes = BuildBlock(selected);
-    if (bytes.ends_with(checksum) && Block::Verify(bytes, checksum_seed_, Ordering::kByField)) {
+    if (bytes.ends_with(checksum) && Block::Verify(bytes, checksum_seed_, block_.extent.space_id)) {
       co_return bytes;
     }
     if (!AdvanceSubset(subset, edits.size())) break;
@@ -236,7 +243,9 @@ Task<std::string> DamagedBlock::CorrectUnconfirmedByte(Executor& executor) const
   }
   if (!has_directory || stored_.size() > kMaxCorrectedBlockBytes) co_return "";
   std::string bytes = stored_;
-  const auto is_intact = [&] { return Block::Verify(bytes, checksum_seed_, Ordering::kByField); };
+  const auto is_intact = [&] {
+    return Block::Verify(bytes, checksum_seed_, block_.extent.space_id);
+  };
   for (const FileRange range : ranges) {
     const std::span<char> unconfirmed = std::span(bytes).subspan(range.begin, range.size());
     if (co_await CorrectWrongByte(executor, unconfirmed, is_intact)) co_return bytes;

@@ -1,29 +1,28 @@
-// Rebuilds a block from its surviving entries and those of other copies' blocks. No I/O.
+// Rebuilds a block from its surviving entries and other copies' versions of its keys. No I/O.
 //
-// BlockCandidates replaces one range of a block by a sequence that is right throughout. This search
-// allows for scattered damage, in the block and in the versions of the other copies.
+// No version is trusted: the result must have the 64-bit checksum that the damaged block stores.
+// This proves entries that no copy can prove by itself, such as those of a closed copy, of a
+// damaged block of version 1, or of a large value whose instances are damaged in different bytes.
 #pragma once
 
 #include "storage/range/page_reader.h"
 
 namespace pinkv::range {
 
-// Whether `key` begins with the hash of its field. A damaged key or a filler's does not.
-bool IsFieldKey(std::string_view key);
-
-// The entries with an intact key in the damaged block `bytes`, which is in the ordering by field,
-// in key order. Their values and weights may be wrong.
-std::vector<Entry> ListSurvivingEntries(std::string_view bytes);
+// The entries with an intact key in the damaged block `bytes`, which is in key space 0, in key
+// order. Their values and weights may be wrong.
+std::vector<Entry> ListSurvivingEntries(std::string_view bytes,
+                                        RunVersion version = RunVersion::kVersion1);
 
 inline std::optional<std::string> GetVersion(const Entry& entry) {
-  return entry.weight < 0 ? std::nullopt : std::optional<std::string>(entry.value);
+  return entry.IsRemoval() ? std::nullopt : std::optional<std::string>(entry.value);
 }
 
 class DamagedBlock {
  public:
   using Version = std::optional<std::string>;  // A removal is nullopt.
 
-  // `block` is in the ordering by field, and `stored` has its damaged bytes.
+  // `stored` has the damaged bytes of `block`.
   DamagedBlock(PageBlock block, uint32_t salt, std::string stored);
 
   // `versions` are those of other copies. `older` is this copy's below the block's layer.
@@ -39,6 +38,7 @@ class DamagedBlock {
     std::string value;
     int weight = 0;
     bool is_present = true;
+    bool marks_absence = false;
 
     bool operator==(const Option&) const = default;
   };
@@ -47,6 +47,7 @@ class DamagedBlock {
     FileRange stored_range{};     // Of the surviving key and value in `stored_`, if any.
     bool is_framed = false;       // The block's directory gives the end of that value.
     bool is_confirmed = false;    // Another copy has that value.
+    bool is_proven = false;       // By the entry's own checksum.
   };
   // Selects `option` for one key, or only the bytes `range` of its value.
   struct Edit {

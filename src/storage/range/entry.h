@@ -13,6 +13,7 @@
 
 #include "base/encoding.h"
 #include "base/identifiers.h"
+#include "storage/log/key_space_id.h"
 
 namespace pinkv {
 
@@ -34,23 +35,23 @@ enum class Direction { kAscending, kDescending };
 
 namespace pinkv::range {
 
-enum class Ordering : uint8_t {
-  kByField,  // FieldKey to value or score.
-  kByScore,  // ScoreKey, with no value. Sorted sets only.
-};
-
-// One ordering of one collection. Keys are compared bytewise within a key space.
+// Keys are compared bytewise within a key space.
 struct KeySpace {
   CollectionKey collection;
-  Ordering ordering = Ordering::kByField;
+  KeySpaceId space_id = KeySpaceId::kByField;
 
   auto operator<=>(const KeySpace&) const = default;
 };
 
 struct Entry {
+  bool IsRemoval() const { return weight < 0 || marks_absence; }
+
   std::string_view key;
   std::string_view value;
   int weight = 0;
+  // A removal that has met its insertion, so its weight is 0. Only a lost interval keeps it,
+  // because a key without an entry may be a member there.
+  bool marks_absence = false;
 };
 
 // Any key, live or not, and the number of live keys below it. A scan can start there without a

@@ -10,7 +10,7 @@ constexpr uint64_t kMemoryBytesPerDiskByte = 3;
 
 void FlushQueue::Add(std::unique_ptr<Memtable> memtable) {
   if (!memtable) return;
-  queue_.push_back({.memtable = std::move(memtable)});
+  queue_.push_back({.memtable = std::move(memtable), .last_change = runs_.changes().last_change()});
   if (queue_.size() == 1) tasks_.Spawn(FlushMemtables());
 }
 
@@ -66,7 +66,8 @@ Task<> FlushQueue::FlushMemtables() {
   while (!queue_.empty()) {
     const QueuedMemtable& queued = queue_.front();
     const Result<RunRef> run = co_await WriteRun(
-        *queued.memtable, queued.snapshot_dropped_slots.value_or(queued.dropped_slots));
+        *queued.memtable, queued.snapshot_dropped_slots.value_or(queued.dropped_slots),
+        queued.last_change);
     last_attempt_status_ = run ? Status() : std::unexpected(run.error());
     attempt_finished_.NotifyAll();
     if (run) {
@@ -80,21 +81,23 @@ Task<> FlushQueue::FlushMemtables() {
 }
 
 // Deleted collections are written too, because they may have been live at the snapshot.
-Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable, SlotSet dropped_slots) {
+Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable, SlotSet dropped_slots,
+                                          ChangePosition last_change) {
   step_count_ = 0;
-  for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
-    for (; !memtable.SortWrites(ordering, kSortedEntriesPerStep); ++step_count_) {
+  for (const KeySpaceId space_id : {KeySpaceId::kByField, KeySpaceId::kByScore}) {
+    for (; !memtable.SortWrites(space_id, kSortedEntriesPerStep); ++step_count_) {
       co_await context_.runtime.Yield();
     }
   }
   CO_RETURN_IF_ERROR(memtable.CheckConsistency());
   RunWriter writer(context_, cache_, WorkClass::kFlush, runs_.GetDiskBytes(),
-                   memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte);
+                   memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte,
+                   [=](const KeySpace&) { return last_change; });
   int64_t remaining_cost = 0;
   for (const auto& [collection, description] : memtable.collections()) {
     if (dropped_slots.Contains(collection.slot)) continue;
-    for (const Ordering ordering : {Ordering::kByField, Ordering::kByScore}) {
-      const KeySpace space{collection, ordering};
+    for (const KeySpaceId space_id : {KeySpaceId::kByField, KeySpaceId::kByScore}) {
+      const KeySpace space{collection, space_id};
       const MemtableSlice slice = *memtable.FindSlice(space);
       remaining_cost -= kKeySpaceCost;
       for (auto cursor = slice.tree->Seek(slice.space, std::nullopt, Direction::kAscending);

@@ -44,6 +44,7 @@ class FlushQueue {
  private:
   struct QueuedMemtable {
     std::unique_ptr<Memtable> memtable;
+    ChangePosition last_change;
     // Hidden from queries but still written, because a snapshot may predate the drop.
     SlotSet dropped_slots;
     // Set if the snapshot includes this memtable: dropped_slots at that time.
@@ -52,7 +53,8 @@ class FlushQueue {
   };
 
   Task<> FlushMemtables();
-  Task<Result<RunRef>> WriteRun(Memtable& memtable, SlotSet dropped_slots);
+  Task<Result<RunRef>> WriteRun(Memtable& memtable, SlotSet dropped_slots,
+                                ChangePosition last_change);
   void InstallRun(const RunRef& run);
 
   StorageContext& context_;

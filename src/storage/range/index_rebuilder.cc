@@ -6,7 +6,6 @@
 
 #include "base/serialization.h"
 #include "storage/range/bloom_filter.h"
-#include "storage/range/damaged_block.h"
 #include "storage/range/key_encoding.h"
 
 namespace pinkv::range {
@@ -25,7 +24,7 @@ using CollectionIds = std::set<CollectionId, std::greater<>>;
 struct FoundBlock {
   std::string_view bytes;
   CollectionId collection;
-  Ordering ordering = Ordering::kByField;
+  KeySpaceId space_id = KeySpaceId::kByField;
 };
 
 // Any offset of the damaged `index` may be the start of one.
@@ -38,12 +37,12 @@ CollectionIds ListPossibleCollections(std::string_view index) {
 }
 
 // Returns nullopt unless the first and last entries have the structure of some ordering.
-std::optional<Ordering> GuessOrdering(const Block& block) {
+std::optional<KeySpaceId> GuessOrdering(const Block& block) {
   const size_t last = block.count() - 1;
   if (!block.IsWellFormed(0) || !block.IsWellFormed(last)) return std::nullopt;
-  if (IsFieldKey(block.GetKey(0)) && IsFieldKey(block.GetKey(last))) return Ordering::kByField;
+  if (IsFieldKey(block.GetKey(0)) && IsFieldKey(block.GetKey(last))) return KeySpaceId::kByField;
   if (block.GetEntry(0).value.empty() && block.GetEntry(last).value.empty()) {
-    return Ordering::kByScore;
+    return KeySpaceId::kByScore;
   }
   return std::nullopt;
 }
@@ -59,12 +58,12 @@ Task<std::optional<FoundBlock>> FindLastBlock(Executor& executor, std::string_vi
     if (size % kOffsetsPerStep == 0) co_await executor.Yield();
     const size_t start = data.size() - size;
     const std::string_view bytes = data.substr(start);
-    const std::optional<Ordering> ordering = GuessOrdering(Block(bytes));
-    if (!ordering) continue;
+    const std::optional<KeySpaceId> space_id = GuessOrdering(Block(bytes));
+    if (!space_id) continue;
     for (const CollectionId id : ids) {
       co_await executor.Yield();
-      if (Block::Verify(bytes, ComputeBlockSeed(/*salt=*/0, id, offset + start), *ordering)) {
-        co_return FoundBlock{bytes, id, *ordering};
+      if (Block::Verify(bytes, ComputeBlockSeed(/*salt=*/0, id, offset + start), *space_id)) {
+        co_return FoundBlock{bytes, id, *space_id};
       }
     }
   }
@@ -93,15 +92,15 @@ Task<uint32_t> MeasureLastIndex(Executor& executor, std::string_view data) {
 void AddBlocks(GroupIndex& index, std::span<const FoundBlock> blocks,
                std::string_view first_separator) {
   std::string_view previous_key;
-  for (const auto& [bytes, collection, ordering] : blocks) {
+  for (const auto& [bytes, collection, space_id] : blocks) {
     const Block block(bytes);
     const std::string_view key = block.GetKey(0);
     std::string_view separator =
         key.substr(0, std::ranges::mismatch(previous_key, key).in2 - key.begin() + 1);
     if (index.extents.empty() || index.extents.back().collection != collection ||
-        index.extents.back().ordering != ordering) {
+        index.extents.back().space_id != space_id) {
       separator = index.extents.empty() ? first_separator : "";
-      index.extents.push_back({.collection = collection, .ordering = ordering});
+      index.extents.push_back({.collection = collection, .space_id = space_id});
     }
     ++index.extents.back().block_count;
     BlockWeights weights;
@@ -147,7 +146,7 @@ Task<std::string> RebuildGroupIndex(Executor& executor, SectionFileRef file, Sec
     data.remove_suffix(found->bytes.size());
     ids.erase(ids.begin(), ids.find(found->collection));
     const Block block(found->bytes);
-    for (size_t index = 0; found->ordering == Ordering::kByField && index < block.count();
+    for (size_t index = 0; found->space_id == KeySpaceId::kByField && index < block.count();
          ++index) {
       field_hashes.push_back(ComputeFilterHash(found->collection, block.GetKey(index)));
     }

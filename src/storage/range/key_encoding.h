@@ -1,4 +1,4 @@
-// The keys of the two orderings. Both compare bytewise.
+// The keys of key spaces 0 and 1. Those of the other spaces are opaque.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -60,6 +60,17 @@ class ScoreKey : public PrefixedKey<uint64_t> {
     return (bits & kSignBit) != 0 ? ~bits : bits | kSignBit;
   }
 };
+
+inline size_t GetMinKeySize(KeySpaceId space_id) {
+  if (space_id == KeySpaceId::kByField) return FieldKey::kMinSize;
+  return space_id == KeySpaceId::kByScore ? ScoreKey::kMinSize : 1;
+}
+
+// Whether `key` begins with the hash of its field. A damaged key or a filler's does not.
+inline bool IsFieldKey(std::string_view key) {
+  return key.size() >= FieldKey::kMinSize &&
+         std::byteswap(LoadFixed<uint32_t>(key.begin())) == HashField(FieldKey::DecodeMember(key));
+}
 
 // The value of a sorted set's field entry. It points at `score`.
 inline std::string_view ViewScoreBytes(const double& score) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/serialization.h"
 #include "storage/range/bit_correction.h"
 #include "storage/range/page_reader.h"
 
@@ -13,15 +12,14 @@ namespace {
 // string if those do not fit into one block.
 Task<std::string> BuildFromOtherCopies(RepairSource& repair, SlotId slot, const PageBlock& block,
                                        uint64_t seed) {
-  MemberInterval remaining = MakeWholeInterval({{slot, kLostRangeCollection}});
-  remaining.begin = block.group->GetSeparator(block.block_index);
-  remaining.end = block.end;
-  BlockBuilder builder;
+  MemberInterval remaining = block.GetInterval(slot);
+  BlockBuilder builder(block.group->version);
   while (true) {
     Result<MemberCandidates> page = co_await repair.FetchCandidates(remaining);
     if (!page) co_return "";
     for (const auto& [field, versions] : page->versions) {
-      const Entry entry{field, "", 1};
+      if (versions.empty() || !versions.front()) continue;
+      const Entry entry{field, *versions.front(), 1};
       if (!builder.empty() && !builder.HasCapacityFor(entry)) co_return "";
       builder.Add(entry);
     }
@@ -42,10 +40,8 @@ Task<Result<std::string>> RebuildMarkerBlock(StorageContext& context, SlotId slo
                       co_await file.data_file()->file().Read(chunks.begin, chunks.size()));
   std::string image(stored_chunks.view());
   std::string stored = image.substr(range.begin - chunks.begin, range.size());
-  const uint64_t seed =
-      ComputeBlockSeed(file.salt(), kLostRangeCollection,
-                       block.group->offset_in_section + block.position().info().offset);
-  const auto is_intact = [&] { return Block::Verify(stored, seed, Ordering::kByField); };
+  const uint64_t seed = block.position().GetChecksumSeed();
+  const auto is_intact = [&] { return Block::Verify(stored, seed, KeySpaceId::kByField); };
   // PageReader rejects a block with a valid checksum if it may be outdated.
   const bool is_outdated = is_intact();
   if (!is_outdated && stored.size() <= kMaxCorrectedBlockBytes &&
@@ -66,7 +62,7 @@ Task<Result<std::string>> RebuildMarkerBlock(StorageContext& context, SlotId slo
 
 Task<Result<std::string>> ReadMarkerBlock(StorageContext& context, SlotId slot,
                                           const PageBlock& block) {
-  PageReader reader(context, BlockCheck::kBlockOnly);
+  PageReader reader(context, BlockCheck::kChecksumOnly);
   Result<std::string> bytes = co_await reader.ReadBlock(block);
   if (bytes || bytes.error().code != ErrorCode::kCorruption) co_return bytes;
   const FileRef& file = block.group->file->data_file();
@@ -77,22 +73,17 @@ Task<Result<std::string>> ReadMarkerBlock(StorageContext& context, SlotId slot,
   co_return rebuilt;
 }
 
-// Adds the weight of each marker in `slice` to `weights`, by its encoded interval.
-Task<Status> AddMarkerWeights(StorageContext& context, SlotId slot, RunSlice slice,
-                              std::map<std::string, int>& weights) {
+Task<Status> AddMarkers(StorageContext& context, SlotId slot, RunSlice slice,
+                        std::map<std::string, std::string>& markers) {
   BlockPosition position = slice.GetFirstBlock(Direction::kAscending);
-  for (bool has_next = true; has_next;) {
-    PageBlock block{position.group().shared_from_this(), *position.extent, position.block_index,
-                    std::nullopt};
-    has_next = slice.Advance(position, Direction::kAscending);
-    if (has_next) block.end = position.group().GetSeparator(position.block_index);
+  do {
+    const PageBlock block = PageBlock::Create(slice, position);
     CO_ASSIGN_OR_RETURN(const std::string bytes, co_await ReadMarkerBlock(context, slot, block));
     const Block view(bytes);
     for (size_t index = 0; index < view.count(); ++index) {
-      const Entry entry = view.GetEntry(index);
-      weights[std::string(entry.key)] += entry.weight;
+      markers.emplace(view.GetKey(index), view.GetEntry(index).value);
     }
-  }
+  } while (slice.Advance(position, Direction::kAscending));
   co_return {};
 }
 
@@ -102,24 +93,15 @@ Task<Result<LostRanges>> LoadLostRanges(StorageContext& context, std::span<const
   Result<LostRanges> verified = co_await LostRanges::Load(context, runs);
   if (verified || context.repair == nullptr || !IsMediaError(verified.error())) co_return verified;
 
-  std::map<std::string, int> weights;
+  std::map<std::string, std::string> markers;
   for (const RunRef& run : runs) {
     for (const SlotRunRef& part : run->parts()) {
       const RunSlice slice{run->FindExtents({{part->slot, kLostRangeCollection}})};
       if (slice.extents.empty()) continue;
-      CO_RETURN_IF_ERROR(co_await AddMarkerWeights(context, part->slot, slice, weights));
+      CO_RETURN_IF_ERROR(co_await AddMarkers(context, part->slot, slice, markers));
     }
   }
-  std::vector<MemberInterval> intervals;
-  for (const auto& [field, weight] : weights) {
-    if (weight <= 0) continue;
-    CO_ASSIGN_OR_RETURN(MemberInterval interval, Decode<MemberInterval>(field));
-    intervals.push_back(std::move(interval));
-  }
-  std::ranges::sort(intervals, {}, &MemberInterval::begin);
-  LostRanges lost;
-  for (MemberInterval& interval : intervals) lost.Add(std::move(interval));
-  co_return lost;
+  co_return LostRanges::Decode(markers);
 }
 
 }  // namespace pinkv::range

@@ -12,7 +12,7 @@ int ComputeWeight(bool existed, bool exists) { return int{exists} - int{existed}
 void Memtable::Write(const FieldRecord& record) {
   const int weight = ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(),
+  tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField), FieldKey(record.field).view(),
                       weight, record.value);
 }
 
@@ -21,9 +21,9 @@ void Memtable::Write(const ScoreRecord& record) {
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
   std::optional<std::string_view> value;
   if (record.new_score) value = ViewScoreBytes(*record.new_score);
-  Payload* field = tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField),
+  Payload* field = tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField),
                                        FieldKey(record.member).view(), weight, value);
-  const uint32_t space = collection.GetSpace(Ordering::kByScore);
+  const uint32_t space = collection.GetSpace(KeySpaceId::kByScore);
   const ScoreKey new_key(record.new_score.value_or(0), record.member);
   if (record.old_score) {
     const ScoreKey old_key(*record.old_score, record.member);
@@ -39,13 +39,13 @@ void Memtable::Write(const ScoreRecord& record) {
   if (field != nullptr) field->score_update_number = number;
 }
 
-bool Memtable::SortWrites(Ordering ordering, size_t max_count) {
-  tree_.CompleteUpdates(ordering, max_count);
-  return !tree_.HasQueuedUpdates(ordering);
+bool Memtable::SortWrites(KeySpaceId space_id, size_t max_count) {
+  tree_.CompleteUpdates(space_id, max_count);
+  return !tree_.HasQueuedUpdates(space_id);
 }
 
 bool Memtable::HasUnsortedWrites(const KeySpace& space) const {
-  return tree_.HasQueuedUpdates(space.ordering) && collections_.contains(space.collection);
+  return tree_.HasQueuedUpdates(space.space_id) && collections_.contains(space.collection);
 }
 
 Status Memtable::CheckConsistency() const {
@@ -61,7 +61,7 @@ std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& r
 }
 
 std::optional<Entry> Memtable::FindMember(CollectionKey collection, std::string_view member) const {
-  const auto slice = FindSlice({collection, Ordering::kByField});
+  const auto slice = FindSlice({collection, KeySpaceId::kByField});
   return slice ? tree_.Find(slice->space, FieldKey(member).view()) : std::nullopt;
 }
 
@@ -74,7 +74,7 @@ void Memtable::PrependWrite(const FieldRecord& record) {
     newest_value = later_value;
   }
   const int weight = ComputeWeight(record.existed, record.value.has_value());
-  tree_.UpdateIndexed(AddWeight(key, weight).GetSpace(Ordering::kByField),
+  tree_.UpdateIndexed(AddWeight(key, weight).GetSpace(KeySpaceId::kByField),
                       FieldKey(record.field).view(), weight, newest_value);
 }
 
@@ -84,7 +84,7 @@ void Memtable::PrependWrite(const ScoreRecord& record) {
   if (record.new_score) field.value = ViewScoreBytes(*record.new_score);
   PrependWrite(field);
   const uint32_t space =
-      collections_.at({record.slot, record.collection}).GetSpace(Ordering::kByScore);
+      collections_.at({record.slot, record.collection}).GetSpace(KeySpaceId::kByScore);
   // This order keeps the weight within [-1, 1] if both scores are equal.
   if (record.new_score) {
     tree_.QueueUpdate(space, ScoreKey(*record.new_score, record.member).view(), 1, std::nullopt);
@@ -98,7 +98,7 @@ void Memtable::UndoWrite(const FieldRecord& record,
                          std::optional<std::string_view> replaced_value) {
   const int weight = -ComputeWeight(record.existed, record.value.has_value());
   const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.UpdateIndexed(collection.GetSpace(Ordering::kByField), FieldKey(record.field).view(),
+  tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField), FieldKey(record.field).view(),
                       weight, replaced_value);
 }
 
@@ -118,7 +118,7 @@ void Memtable::DropSlots(const SlotSet& slots) {
 std::optional<MemtableSlice> Memtable::FindSlice(const KeySpace& space) const {
   const auto found = collections_.find(space.collection);
   if (found == collections_.end()) return std::nullopt;
-  return MemtableSlice{&tree_, found->second.GetSpace(space.ordering), found->second.total_weight};
+  return MemtableSlice{&tree_, found->second.GetSpace(space.space_id), found->second.total_weight};
 }
 
 size_t Memtable::GetMemoryBytes() const {

@@ -23,11 +23,11 @@ struct MemtableSlice {
 class Memtable {
  public:
   struct Collection {
-    uint32_t first_space = 0;  // The tree has one space index per Ordering.
+    uint32_t first_space = 0;  // The tree has one space index per KeySpaceId.
     int64_t total_weight = 0;
 
-    uint32_t GetSpace(Ordering ordering) const {
-      return first_space + static_cast<uint32_t>(ordering);
+    uint32_t GetSpace(KeySpaceId space_id) const {
+      return first_space + static_cast<uint32_t>(space_id);
     }
   };
 
@@ -35,11 +35,11 @@ class Memtable {
   void Write(const ScoreRecord& record);
   // Lookups and total weights include a write at once, and a tree's order once it is sorted. Sorts
   // about `max_count` entries, and returns true if none is left.
-  bool SortWrites(Ordering ordering, size_t max_count);
+  bool SortWrites(KeySpaceId space_id, size_t max_count);
   bool HasUnsortedWrites(const KeySpace& space) const;
   // Writes sort the entries beyond `entry_count`. See CountedTree::SetQueueLimit.
-  void SetUnsortedLimit(Ordering ordering, size_t entry_count) {
-    tree_.SetQueueLimit(ordering, entry_count);
+  void SetUnsortedLimit(KeySpaceId space_id, size_t entry_count) {
+    tree_.SetQueueLimit(space_id, entry_count);
   }
   // This memtable's value for the record's field, which UndoWrite needs.
   std::optional<std::string_view> FindReplacedValue(const FieldRecord& record) const;

@@ -133,14 +133,10 @@ Task<RunPosition> MergeStep::FindEnd(const RunPosition& first_position, uint64_t
   }
 }
 
-Task<Result<MergeStep::Outcome>> MergeStep::Write(BlockCache& cache,
-                                                  RunMerger::CollectionFilter is_needed,
-                                                  uint64_t older_run_bytes) const {
+Task<Result<MergeStep::Outcome>> MergeStep::Write(Output output) const {
   Runtime& runtime = context_->runtime;
-  Output output{cache, std::move(is_needed), older_run_bytes};
   Outcome outcome;
   for (const auto& [layout, first_section, end_section] : inputs_) {
-    output.run_bytes += layout.run->disk_bytes();
     const auto groups = layout.GetGroups(first_section, end_section);
     outcome.discarded.push_back(
         groups.size() == layout.groups.size() ? layout.run : co_await AssembleRun(runtime, groups));
@@ -185,8 +181,12 @@ Task<Result<RunLayout>> MergeStep::WriteRange(const Output& output, std::span<co
                                               const RunPosition& end) const {
   RunMerger merger(*context_, WorkClass::kCompaction, runs, output.is_needed);
   merger.SetEnd(end);
-  RunWriter writer(*context_, output.cache, WorkClass::kCompaction, output.older_run_bytes,
-                   output.run_bytes);
+  uint64_t run_bytes = 0;
+  for (const Input& input : inputs_) run_bytes += input.layout.run->disk_bytes();
+  RunWriter writer(
+      *context_, output.cache, WorkClass::kCompaction, output.older_run_bytes, run_bytes,
+      [&](const KeySpace& space) { return output.changes.GetLastChange(runs, space); });
+  if (writer.version() == RunVersion::kVersion2) merger.KeepRemovals(output.lost);
   writer.SetLowerBound(begin.space, begin.key);
   bool has_begun = false;
   const auto add = [&](const KeySpace& space, const Entry& entry) {

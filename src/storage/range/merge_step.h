@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "storage/range/change_tracker.h"
 #include "storage/range/run_layout.h"
 #include "storage/range/run_merger.h"
 
@@ -35,10 +36,15 @@ class MergeStep {
     std::vector<RunRef> discarded;  // What the inputs no longer use.
     uint64_t written_bytes = 0;
   };
-  // `older_run_bytes` is the size of all runs before the inputs. After an error nothing has
-  // changed.
-  Task<Result<Outcome>> Write(BlockCache& cache, RunMerger::CollectionFilter is_needed,
-                              uint64_t older_run_bytes) const;
+  struct Output {
+    BlockCache& cache;
+    const LostRanges& lost;
+    const ChangeTracker& changes;
+    RunMerger::CollectionFilter is_needed;
+    uint64_t older_run_bytes = 0;  // The size of all runs before the inputs.
+  };
+  // After an error nothing has changed.
+  Task<Result<Outcome>> Write(Output output) const;
 
  private:
   struct Input {
@@ -46,12 +52,6 @@ class MergeStep {
     // The sections that the step replaces.
     size_t first_section = 0;
     size_t end_section = 0;
-  };
-  struct Output {
-    BlockCache& cache;
-    RunMerger::CollectionFilter is_needed;
-    uint64_t older_run_bytes = 0;
-    uint64_t run_bytes = 0;
   };
 
   explicit MergeStep(StorageContext& context) : context_(&context) {}

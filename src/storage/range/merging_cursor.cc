@@ -30,7 +30,7 @@ MergingCursor::MergingCursor(const Slices& slices, BlockSource& blocks, Directio
 
 MergedEntry MergingCursor::TakeNext() {
   const KeyPrefix prefix = queue_.back()->prefix;
-  MergedEntry merged{queue_.back()->entry, queue_.back()->entry.weight < 0};
+  MergedEntry merged{queue_.back()->entry, queue_.back()->entry.IsRemoval()};
   while (true) {
     AdvanceNextLayer();
     if (queue_.empty()) return merged;

@@ -19,7 +19,7 @@ struct Slices {
 
 // The entries of all layers for one key: the newest value, and the sum of the weights.
 struct MergedEntry : Entry {
-  bool is_removal = false;  // The newest entry has weight -1.
+  bool is_removal = false;  // Of the newest entry.
 };
 
 // Consecutive entries of one block.

@@ -1,7 +1,6 @@
 #include "storage/range/page_reader.h"
 
-#include "storage/range/bit_correction.h"
-#include "storage/range/bloom_filter.h"
+#include "storage/log/damaged_file.h"
 #include "storage/range/run_loader.h"
 
 namespace pinkv::range {
@@ -12,8 +11,11 @@ constexpr size_t kMaxBufferCount = 16;
 
 // Layers are added from newest to oldest.
 void AddEntry(LayerPage& page, const Entry& entry) {
+  if (!page.interval.Contains(entry.key)) return;
+  const auto may_hide = [&](const PageBlock& newer) { return newer.MayHide(entry.key); };
+  if (std::ranges::any_of(page.damaged_blocks, may_hide)) return;
   const auto [sum, is_new] = page.entries.try_emplace(std::string(entry.key));
-  if (is_new) sum->second = {.value = std::string(entry.value), .is_removal = entry.weight < 0};
+  if (is_new) sum->second = {.value = std::string(entry.value), .is_removal = entry.IsRemoval()};
   sum->second.weight += entry.weight;
 }
 
@@ -29,40 +31,50 @@ void AddMemtableEntries(LayerPage& page, const MemtableSlice& slice) {
   }
 }
 
-// Returns true if inverting one bit of `bytes` yields the block, as its 64-bit checksum confirms.
-Task<bool> CorrectFlippedBit(Executor& executor, BlockPosition position, std::string& bytes) {
-  const uint64_t seed =
-      ComputeBlockSeed(position.group().file->salt(), position.extent->collection,
-                       position.group().offset_in_section + position.info().offset);
-  co_return co_await range::CorrectFlippedBit(executor, std::span(bytes), [&] {
-    return Block::Verify(bytes, seed, position.extent->ordering);
-  });
+// Whether the chunks that overlap `range` have their checksums once the rebuilt blocks are in them.
+Task<bool> AreChunksRestored(const RepairSource& repair, SectionFileRef file, FileRange range) {
+  const FileRange chunks{file->FindChunk(range.begin).begin, file->FindChunk(range.end - 1).end};
+  Result<std::string> bytes = co_await ReadStoredBytes(file->data_file(), chunks);
+  if (!bytes) co_return false;
+  repair.OverlayRebuiltBlocks(*file->data_file(), chunks.begin, *bytes);
+  co_return file->CountIntactBytes(chunks.begin, *bytes) == chunks.size();
 }
 
 }  // namespace
 
-void LimitInterval(MemberInterval& interval, std::optional<std::string_view> end) {
-  if (end && (!interval.end || *end < *interval.end)) interval.end = *end;
+Slices FindSlices(std::span<const RunRef> runs, const KeySpace& space) {
+  Slices slices;
+  for (size_t index = runs.size(); index-- > 0;) {
+    const std::span<const Extent> extents = runs[index]->FindExtents(space);
+    if (!extents.empty()) slices.runs.push_back({extents, index});
+  }
+  return slices;
+}
+
+MemberPage ExtractMembers(LayerPage page) {
+  MemberPage content{.interval = std::move(page.interval), .damage = page.damage};
+  if (page.lost && !page.damage) content.damage = MakeLossError(page.lost->slot);
+  for (auto& [key, sum] : page.entries) {
+    if (content.damage ? sum.is_removal : sum.weight <= 0) continue;
+    content.members.emplace_hint(content.members.end(), key, std::move(sum.value));
+  }
+  return content;
 }
 
 Task<LayerPage> PageReader::Read(const Slices& slices, MemberInterval interval) {
   LayerPage page{.interval = std::move(interval)};
+  if (lost_ != nullptr) page.lost = lost_->LimitToUniformPrefix(page.interval);
   for (const MemtableSlice& slice : slices.memtables) AddMemtableEntries(page, slice);
   std::vector<PageBlock> blocks;
   for (const RunSlice& slice : slices.runs) {
     BlockPosition position = slice.FindBlock(page.interval.begin);
-    for (uint64_t byte_count = 0;;) {
-      PageBlock& block = blocks.emplace_back(position.group().shared_from_this(), *position.extent,
-                                             position.block_index, std::nullopt, byte_count == 0);
+    page.weight_before += position.GetWeightBefore();
+    for (uint64_t byte_count = 0;; slice.Advance(position, Direction::kAscending)) {
+      const PageBlock& block = blocks.emplace_back(PageBlock::Create(slice, position));
       byte_count += position.info().size;
-      if (!slice.Advance(position, Direction::kAscending)) break;
-      block.end = position.group().GetSeparator(position.block_index);
       if (byte_count >= kMaxBytesPerLayer) LimitInterval(page.interval, block.end);
-      if (!page.interval.Contains(*block.end)) break;
+      if (!block.end || !page.interval.Contains(*block.end)) break;
     }
-  }
-  if (check_ == BlockCheck::kPartial || check_ == BlockCheck::kVerifiedPartial) {
-    return ReadIntactBlocks(std::move(page), std::move(blocks));
   }
   return ReadBlocks(std::move(page), std::move(blocks));
 }
@@ -70,92 +82,50 @@ Task<LayerPage> PageReader::Read(const Slices& slices, MemberInterval interval) 
 Task<LayerPage> PageReader::ReadBlocks(LayerPage page, std::vector<PageBlock> blocks) {
   MemberInterval& interval = page.interval;
   for (const PageBlock& block : blocks) {
-    const BlockPosition position{&block.extent, block.block_index};
     const std::string_view separator = block.group->GetSeparator(block.block_index);
     if (interval.end && separator >= *interval.end) continue;
-    const Result<std::string> bytes = co_await ReadBlock(block);
-    if (!bytes) {
-      context_.repair->ReportDamage(block.group->file->data_file(), bytes.error());
-      if (separator > interval.begin) {
-        LimitInterval(interval, separator);
-        continue;
+    if (const Result<std::string> bytes = co_await ReadBlock(block)) {
+      const Block view(*bytes);
+      size_t index = view.FindLowerBound(interval.begin);
+      page.weight_before += view.SumWeightsBefore(index);
+      for (; index < view.count(); ++index) AddEntry(page, view.GetEntry(index));
+    } else {
+      if (context_.repair != nullptr) {
+        context_.repair->ReportDamage(block.group->file->data_file(), bytes.error());
       }
-      LimitInterval(interval, block.end);
-      co_return LayerPage{.interval = std::move(interval), .damage = bytes.error()};
+      LimitInterval(interval, separator > interval.begin ? std::string(separator) : block.end);
+      if (separator <= interval.begin) co_await AddDamagedBlock(page, block, bytes.error());
     }
-    const Block view(*bytes);
-    size_t index = view.FindLowerBound(interval.begin);
-    if (block.is_first) {
-      page.weight_before += position.GetWeightBefore() + view.SumWeightsBefore(index);
-    }
-    for (; index < view.count(); ++index) AddEntry(page, view.GetEntry(index));
   }
   if (interval.end) page.entries.erase(page.entries.lower_bound(*interval.end), page.entries.end());
+  std::erase_if(page.entries, [&](const auto& entry) {
+    const bool is_filler = page.lost && page.lost->IsFillerKey(entry.first);
+    if (is_filler) page.filler_keys.push_back(entry.first);
+    return is_filler;
+  });
   co_return page;
 }
 
-FileRange PageBlock::GetFileRange() const {
-  const BlockInfo& info = group->blocks[block_index];
-  return {group->file_offset + info.offset, group->file_offset + info.offset + info.size};
-}
-
-const std::string* PageBlock::FindRebuiltBytes(const RepairSource& repair) const {
-  return repair.FindRebuiltBlock(*group->file->data_file(), GetFileRange().begin);
-}
-
-bool PageBlock::MayContain(std::string_view key) const {
-  if (key < group->GetSeparator(block_index) || (end && key >= *end)) return false;
-  return extent.ordering == Ordering::kByScore ||
-         range::MayContain(group->filter, ComputeFilterHash(extent.collection, key));
-}
-
-Task<LayerPage> PageReader::ReadIntactBlocks(LayerPage page, std::vector<PageBlock> blocks) {
-  const MemberInterval& interval = page.interval;
-  if (interval.end) page.entries.erase(page.entries.lower_bound(*interval.end), page.entries.end());
-  int64_t weight = 0;
-  for (const auto& [key, sum] : page.entries) weight += sum.weight;
-  bool is_weight_exact = true;
-  for (const PageBlock& block : blocks) {
-    const std::string_view separator = block.group->GetSeparator(block.block_index);
-    if (interval.end && separator >= *interval.end) continue;
-    const Result<std::string> bytes = co_await ReadBlock(block);
-    if (!bytes) {
-      context_.repair->ReportDamage(block.group->file->data_file(), bytes.error());
-      page.skipped_blocks.push_back(block);
-      weight += block.group->blocks[block.block_index].weights.total;
-      is_weight_exact &= separator >= interval.begin &&
-                         (!interval.end || (block.end && *block.end <= *interval.end));
-      continue;
-    }
-    const Block view(*bytes);
-    for (size_t index = view.FindLowerBound(interval.begin); index < view.count(); ++index) {
-      const Entry entry = view.GetEntry(index);
-      if (!interval.Contains(entry.key)) break;
-      weight += entry.weight;
-      const auto may_override = [&](const PageBlock& newer) { return newer.MayContain(entry.key); };
-      if (std::ranges::none_of(page.skipped_blocks, may_override)) AddEntry(page, entry);
-    }
-  }
-  if (is_weight_exact) page.total_weight = weight;
-  co_return page;
+Task<> PageReader::AddDamagedBlock(LayerPage& page, PageBlock block, Error error) {
+  const SectionFile& file = *block.group->file;
+  Result<std::string> stored = co_await ReadStoredBytes(file.data_file(), block.GetFileRange());
+  // Only a checksum failure is certain to persist.
+  if (!stored || error.code != ErrorCode::kCorruption) error.code = ErrorCode::kIo;
+  if (!stored) stored = std::string(block.GetFileRange().size(), '\0');
+  for (const Entry& entry : block.FindIntactEntries(*stored, file.salt())) AddEntry(page, entry);
+  page.damaged_blocks.push_back(std::move(block));
+  if (!page.damage || error.code == ErrorCode::kIo) page.damage = std::move(error);
 }
 
 Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
   co_await context_.runtime.Yield();
-  const BlockPosition position{&block.extent, block.block_index};
-  const BlockInfo& info = position.info();
+  const BlockInfo& info = block.position().info();
   if (info.cached.is_cached()) co_return std::string(info.cached.GetBytes(), info.size);
   const SectionFile& file = *block.group->file;
-  const bool requires_intact_chunk =
-      check_ == BlockCheck::kChunk || (check_ == BlockCheck::kVerifiedPartial && file.salt() == 0);
-  if (!requires_intact_chunk) {
-    const std::string* rebuilt = block.FindRebuiltBytes(*context_.repair);
-    if (rebuilt != nullptr && !rebuilt->empty()) co_return *rebuilt;
-  }
 
   if (buffers_.size() > kMaxBufferCount) buffers_.clear();
   ReadAhead& buffer = buffers_[file.data_file()->id()];
-  const uint64_t offset = block.group->file_offset + info.offset;
+  const uint64_t offset = block.GetFileRange().begin;
   while (offset < buffer.offset || offset + info.size > buffer.offset + buffer.bytes.size()) {
     const uint64_t remaining_bytes = file.sections().data_end() - offset;
     const uint64_t size =
@@ -170,46 +140,46 @@ Task<Result<std::string>> PageReader::ReadBlock(const PageBlock& block) {
       buffer.bytes = std::move(*bytes);
     } else if (size > info.size) {
       buffer.failed_end = offset + size;
-    } else if (requires_intact_chunk) {
-      co_return std::unexpected(bytes.error());
     } else {
-      context_.repair->ReportDamage(file.data_file(), bytes.error());
-      co_return co_await ReadFromDamagedChunk(block, buffer);
+      co_return co_await ReadFromDamagedChunk(block, buffer, bytes.error());
     }
   }
   std::string bytes(buffer.bytes.view().substr(offset - buffer.offset, info.size));
-  CO_RETURN_IF_ERROR(VerifyBlock(position, bytes));
+  CO_RETURN_IF_ERROR(VerifyBlock(block.position(), bytes));
   co_return bytes;
 }
 
 Task<Result<std::string>> PageReader::ReadFromDamagedChunk(const PageBlock& block,
-                                                           ReadAhead& buffer) {
-  const BlockPosition position{&block.extent, block.block_index};
-  const SectionFile& file = *block.group->file;
-  const uint64_t offset = block.group->file_offset + position.info().offset;
-  const uint64_t size = position.info().size;
-  CO_ASSIGN_OR_RETURN(const Buffer stored, co_await file.data_file()->file().Read(offset, size));
-  std::string bytes(stored.view());
-  if (const Status status = VerifyBlock(position, bytes); !status) {
-    // After one failure the following blocks are probably destroyed too.
-    if (offset < buffer.uncorrected_end || size > kMaxCorrectedBlockBytes) {
-      co_return std::unexpected(status.error());
+                                                           ReadAhead& buffer, Error chunk_error) {
+  const SectionFileRef& file = block.group->file;
+  const FileRange range = block.GetFileRange();
+  RepairSource* const repair = context_.repair;
+  std::string bytes;
+  if (repair != nullptr) {
+    repair->ReportDamage(file->data_file(), chunk_error);
+    if (const auto* rebuilt = repair->FindRebuiltBlock(*file->data_file(), range.begin)) {
+      bytes = *rebuilt;
     }
-    if (!co_await CorrectFlippedBit(context_.runtime, position, bytes)) {
-      buffer.uncorrected_end = offset + kMaxBytesPerLayer;
-      co_return std::unexpected(status.error());
-    }
-    context_.runtime.ReachProbe("repair.bit_corrected");
-    context_.repair->SetRebuiltBlock(*file.data_file(), offset, bytes);
-    co_return bytes;
   }
-  const Result<Buffer> intact = co_await file.ReadVerified({offset, offset + size}, 0, 1);
-  if (intact ? intact->size() >= size : intact.error().code == ErrorCode::kIo) co_return bytes;
-  const FileRange chunk = file.FindChunk(offset + (intact ? intact->size() : 0));
+  if (bytes.empty()) {
+    CO_ASSIGN_OR_RETURN(const Buffer stored,
+                        co_await file->data_file()->file().Read(range.begin, range.size()));
+    CO_RETURN_IF_ERROR(VerifyBlock(block.position(), stored.view()));
+    bytes = stored.view();
+  }
+  // Without a salt, a block of a lost write has a valid checksum too.
+  if (file->salt() != 0) co_return bytes;
+  if (repair != nullptr && co_await AreChunksRestored(*repair, file, range)) co_return bytes;
+  if (check_ == BlockCheck::kProven) co_return std::unexpected(std::move(chunk_error));
+
+  const Result<Buffer> intact = co_await file->ReadVerified(range, 0, 1);
+  if (!intact && intact.error().code == ErrorCode::kIo) co_return bytes;
+  if (intact && intact->size() >= range.size()) co_return bytes;
+  const FileRange chunk = file->FindChunk(range.begin + (intact ? intact->size() : 0));
   if (buffer.inspected_chunk_offset != chunk.begin &&
-      !co_await HasVisibleDamage(context_.runtime, block.group->file, chunk)) {
+      !co_await HasVisibleDamage(context_.runtime, file, chunk)) {
     co_return MakeError(ErrorCode::kCorruption, "the chunk at offset {} of {} has outdated blocks",
-                        chunk.begin, file.data_file()->path());
+                        chunk.begin, file->data_file()->path());
   }
   buffer.inspected_chunk_offset = chunk.begin;
   co_return bytes;

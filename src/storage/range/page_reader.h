@@ -1,78 +1,55 @@
-// Reads a bounded prefix of a key interval from given layers, and stops exactly where a damaged
-// block begins. Repairs use it instead of a MergingCursor, which fetches blocks ahead of its keys.
+// Reads what given layers prove about a bounded prefix of a key interval. Repairs use it instead of
+// a MergingCursor, which fetches blocks ahead of its keys and cannot pass a damaged one.
+//
+// A key's state is that of its newest entry. An entry is proven if its checksum is valid, and no
+// destroyed entry of a newer layer may have had its key.
 #pragma once
 
 #include <map>
 
-#include "storage/log/repair_source.h"
+#include "storage/range/lost_ranges.h"
 #include "storage/range/merging_cursor.h"
+#include "storage/range/page_block.h"
 
 namespace pinkv::range {
-
-inline KeySpace GetKeySpace(const MemberInterval& interval) {
-  return {{interval.slot, interval.collection},
-          interval.is_by_score ? Ordering::kByScore : Ordering::kByField};
-}
-
-inline MemberInterval MakeWholeInterval(const KeySpace& space) {
-  return {.slot = space.collection.slot,
-          .collection = space.collection.id,
-          .is_by_score = space.ordering == Ordering::kByScore};
-}
-
-// Lowers the end of `interval` to at most `end`.
-void LimitInterval(MemberInterval& interval, std::optional<std::string_view> end);
 
 // The entries of several layers for one key.
 struct LayerSum {
   std::string value;  // Of the newest entry.
   int weight = 0;
-  bool is_removal = false;  // The newest entry has weight -1.
+  bool is_removal = false;  // Of the newest entry.
 };
 
-struct PageBlock {
-  bool MayContain(std::string_view key) const;
-  BlockPosition position() const { return {&extent, block_index}; }
-  FileRange GetFileRange() const;
-  // See RepairSource::FindRebuiltBlock.
-  const std::string* FindRebuiltBytes(const RepairSource& repair) const;
-
-  std::shared_ptr<const BlockGroup> group;
-  Extent extent;
-  size_t block_index = 0;
-  std::optional<std::string> end;  // The separator of the next block.
-  bool is_first = false;           // Of its run within the page.
-};
-
+// A page ends where a damaged block or a lost interval begins or ends.
 struct LayerPage {
+  // If not, a key without an entry may be a member, and no weight of the page is meaningful.
+  bool IsComplete() const { return !damage && !lost; }
+
   MemberInterval interval;
-  std::map<std::string, LayerSum> entries;
-  int64_t weight_before = 0;  // Of the runs' keys below the interval.
-  // If set, the other results are empty and a block that covers `interval` cannot be read.
+  std::map<std::string, LayerSum> entries;  // The proven ones, without fillers.
+  int64_t weight_before = 0;                // Of the runs' keys below the interval.
+  // The blocks that cover `interval` and cannot be read whole, from newest to oldest, and why. A
+  // read error takes precedence, because it may be transient.
+  std::vector<PageBlock> damaged_blocks;
   std::optional<Error> damage;
-  // For BlockCheck::kPartial: the weight of all keys, unless a skipped block exceeds the interval.
-  std::optional<int64_t> total_weight;
-  std::vector<PageBlock> skipped_blocks;
+  std::optional<LostInterval> lost;  // It covers `interval`.
+  std::vector<std::string> filler_keys;
 };
 
 enum class BlockCheck {
-  kChunk,
-  // Also accepts a block with a valid checksum, or with one flipped bit, from a chunk with visible
-  // damage, and a rebuilt block. It may be outdated, so this is the last resort.
-  kBlockOnly,
-  // Like kBlockOnly, but skips a damaged block, and each older entry that it may override. Only
-  // the newest entry of a key is then meaningful, not its weight.
-  kPartial,
-  // Like kPartial, but also skips each block of an unsalted file's damaged chunk, so that no entry
-  // is outdated.
-  kVerifiedPartial,
+  kProven,
+  // Also accepts a block with a valid checksum from a visibly damaged chunk of an unsalted file. It
+  // may be that of a lost write.
+  kChecksumOnly,
 };
 
 class PageReader {
  public:
-  // Reports the damage that it finds. Requires StorageContext::repair.
-  explicit PageReader(StorageContext& context, BlockCheck check = BlockCheck::kChunk)
-      : context_(context), check_(check) {}
+  // Reports the damage that it finds to StorageContext::repair, if that is set. `lost` is for reads
+  // of all runs, and outlives the reader.
+  explicit PageReader(StorageContext& context, BlockCheck check = BlockCheck::kProven,
+                      const LostRanges* lost = nullptr)
+      : context_(context), check_(check), lost_(lost) {}
 
   // Uses `slices` only during the call, so the page shows their state at that moment.
   Task<LayerPage> Read(const Slices& slices, MemberInterval interval);
@@ -82,20 +59,25 @@ class PageReader {
   struct ReadAhead {
     uint64_t offset = 0;
     Buffer bytes;
-    uint64_t failed_end = 0;       // A larger read up to this offset has failed.
-    uint64_t uncorrected_end = 0;  // No flipped bit is searched before this offset.
+    uint64_t failed_end = 0;                         // A larger read up to this offset has failed.
     std::optional<uint64_t> inspected_chunk_offset;  // That chunk has visible damage.
   };
 
   // `blocks` are ordered from the newest run to the oldest. `page` has the memtables' entries.
   Task<LayerPage> ReadBlocks(LayerPage page, std::vector<PageBlock> blocks);
-  Task<LayerPage> ReadIntactBlocks(LayerPage page, std::vector<PageBlock> blocks);
-  // Reads the bytes of a block whose chunk has a wrong checksum or is unreadable.
-  Task<Result<std::string>> ReadFromDamagedChunk(const PageBlock& block, ReadAhead& buffer);
+  Task<> AddDamagedBlock(LayerPage& page, PageBlock block, Error error);
+  // Reads the bytes of a block whose chunk has failed with `chunk_error`.
+  Task<Result<std::string>> ReadFromDamagedChunk(const PageBlock& block, ReadAhead& buffer,
+                                                 Error chunk_error);
 
   StorageContext& context_;
   BlockCheck check_;
+  const LostRanges* lost_;
   std::map<FileId, ReadAhead> buffers_;
 };
+
+// `runs` are ordered from oldest to newest.
+Slices FindSlices(std::span<const RunRef> runs, const KeySpace& space);
+MemberPage ExtractMembers(LayerPage page);
 
 }  // namespace pinkv::range

@@ -10,7 +10,7 @@
 namespace pinkv::range {
 
 // The newest entry of `key`, which is a deletion if its weight is negative. `slices` are those of
-// the collection's Ordering::kByField.
+// the collection's KeySpaceId::kByField.
 std::optional<Entry> FindInMemtables(const Slices& slices, std::string_view key);
 std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, CollectionId collection,
                                 std::string_view key);

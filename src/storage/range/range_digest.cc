@@ -1,4 +1,5 @@
-// The digest is a sum of per-member hashes. A sorted set's orderings must give the same sum.
+// The digest is a sum of per-member hashes. Key space 1 repeats space 0, and must give the same
+// sum.
 #include "storage/range/range_index.h"
 #include "storage/range/run_loader.h"
 
@@ -14,8 +15,12 @@ class RangeDigestBuilder {
     }
     // Over all runs, a key that did not cancel out was inserted exactly once more than removed.
     if (entry.weight != 1) RecordError("an entry without an earlier insertion");
-    if (space.ordering == range::Ordering::kByField) {
+    if (space.space_id == KeySpaceId::kByField) {
       field_sum_ += HashMember(range::FieldKey::DecodeMember(entry.key), entry.value);
+      return;
+    }
+    if (space.space_id != KeySpaceId::kByScore) {
+      digest_ += HashMember(entry.key, entry.value, std::to_underlying(space.space_id));
       return;
     }
     const double score = range::ScoreKey::DecodeScore(entry.key);
@@ -31,9 +36,10 @@ class RangeDigestBuilder {
   }
 
  private:
-  uint64_t HashMember(std::string_view member, std::string_view value) const {
+  uint64_t HashMember(std::string_view member, std::string_view value,
+                      uint64_t seed_offset = 0) const {
     const uint64_t seed = collection_.id.value ^ uint64_t{collection_.slot.value} << 48;
-    return ComputeChecksum(value, ComputeChecksum(member, seed));
+    return ComputeChecksum(value, ComputeChecksum(member, seed) + seed_offset);
   }
 
   void FinishCollection() {

@@ -40,7 +40,7 @@ Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet fi
 RangeIndex::RangeIndex(StorageContext& context, LivenessCheck is_live)
     : context_(context),
       scores_(context.hasher),
-      runs_(context, cache_, is_live),
+      runs_(context, cache_, lost_, changes_, is_live),
       flush_queue_(context, cache_, runs_),
       repair_(context, cache_, runs_, lost_, CreateRepairHooks(std::move(is_live))),
       resize_task_(context.runtime),
@@ -55,15 +55,31 @@ Task<Result<std::unique_ptr<RangeIndex>>> RangeIndex::Open(StorageContext& conte
 }
 
 std::unique_ptr<RangeIndex> RangeIndex::Create(StorageContext& context, FileSet files,
-                                               RangeImport loaded, LivenessCheck is_live) {
+                                               RangeImport loaded, LivenessCheck is_live,
+                                               const std::optional<RangeMetadata>& metadata) {
   const auto is_needed = [is_live = std::move(is_live)](CollectionKey collection) {
     return collection.id == range::kLostRangeCollection || is_live(collection);
   };
   std::unique_ptr<RangeIndex> index(new RangeIndex(context, is_needed));
   index->lost_ = std::move(loaded.lost);
   index->checkpoint_files_ = std::move(files);
+  if (metadata) index->changes_.set_imports(metadata->import_positions);
+  index->AdoptRunVersion(loaded.runs);
   index->runs_.Import(loaded.runs);
   return index;
+}
+
+void RangeIndex::AdoptRunVersion(std::span<const range::RunRef> runs) {
+  for (const range::RunRef& run : runs) {
+    context_.is_format_level_5_enabled |= run->HasVersion(range::RunVersion::kVersion2);
+  }
+}
+
+bool RangeIndex::HasOlderVersion(const SectionFile& file) const {
+  return range::SelectRunVersion(context_) == range::RunVersion::kVersion2 &&
+         std::ranges::any_of(runs_.GetRuns(), [&](const range::RunRef& run) {
+           return run->HasVersion(range::RunVersion::kVersion1, &file);
+         });
 }
 
 range::RunRepair::Hooks RangeIndex::CreateRepairHooks(LivenessCheck is_live) {
@@ -111,17 +127,19 @@ void RangeIndex::DiscardStagedRecords() {
 
 void RangeIndex::PrefetchWrite(CollectionKey collection, std::string_view member) const {
   if (active_.memtable() == nullptr) return;
-  if (const auto slice = active_.memtable()->FindSlice({collection, range::Ordering::kByField})) {
+  if (const auto slice = active_.memtable()->FindSlice({collection, KeySpaceId::kByField})) {
     slice->tree->PrefetchFind(slice->space, range::FieldKey(member).view());
   }
 }
 
 void RangeIndex::Apply(const FieldRecord& record) {
+  changes_.RecordChange();
   active_.Apply(record);
   RotateMemtableIfFull();
 }
 
 void RangeIndex::Apply(const ScoreRecord& record) {
+  changes_.RecordChange();
   scores_.ApplyRecord(record);
   if (active_.Apply(record)) edges_.Write(record);
   RotateMemtableIfFull();
@@ -144,13 +162,25 @@ void RangeIndex::ImportSlots(const SlotSet& slots, const RangeImport& import) {
     range::RunRef selected = range::RemoveSlots(run, ~slots);
     if (!selected->parts().empty()) runs.push_back(std::move(selected));
   }
+  changes_.RecordImport(runs);
+  AdoptRunVersion(runs);
   runs_.Import(runs);
 }
 
-void RangeIndex::Freeze() {
+Task<Status> RangeIndex::AddLosses(std::vector<range::LostInterval> losses) {
+  CO_ASSIGN_OR_RETURN(range::RunRef run, co_await range::WriteLosses(context_, cache_, losses));
+  for (range::LostInterval& loss : losses) lost_.Add(std::move(loss));
+  edges_.Clear();
+  runs_.AddNewest(std::move(run));
+  co_return {};
+}
+
+std::optional<RangeMetadata> RangeIndex::Freeze() {
   RotateMemtable();
   flush_queue_.BeginSnapshot();
   checkpoint_files_.clear();
+  const range::ImportPositions& imports = changes_.PruneImports(runs_.GetRuns());
+  return imports.empty() ? std::nullopt : std::optional(RangeMetadata{imports});
 }
 
 Task<Result<FileSet>> RangeIndex::Flush() {

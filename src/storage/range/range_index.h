@@ -20,6 +20,7 @@
 #include "storage/range/edge_cache.h"
 #include "storage/range/flush_queue.h"
 #include "storage/range/key_encoding.h"
+#include "storage/range/range_metadata.h"
 #include "storage/range/run_repair.h"
 #include "storage/range/score_cache.h"
 #include "storage/retention/checkpoint.h"
@@ -72,7 +73,8 @@ class RangeIndex {
   // The second step of Open; `loaded` is the result of PrepareRangeImport for `files`. Merges start
   // at once, so `is_live` must already be exact: a dead collection's runs may be inconsistent.
   static std::unique_ptr<RangeIndex> Create(StorageContext& context, FileSet files,
-                                            RangeImport loaded, LivenessCheck is_live);
+                                            RangeImport loaded, LivenessCheck is_live,
+                                            const std::optional<RangeMetadata>& metadata = {});
 
   // Overlaps the CPU cache misses of the queries that follow. Reads no disk.
   void PrefetchMembers(CollectionKey collection, std::span<const MemberLookup> lookups);
@@ -116,15 +118,20 @@ class RangeIndex {
 
   // Shortens a later Stage for `member`, or an Apply whose record is not staged.
   void PrefetchWrite(CollectionKey collection, std::string_view member) const;
+  // Precedes the records of the batch that ends at `position`, and follows Create.
+  void SetPosition(ChangePosition position) { changes_.set_position(position); }
   // Committed records, in log order. If the collection has staged records, this is the oldest.
   void Apply(const FieldRecord& record);
   void Apply(const ScoreRecord& record);
   void DropSlots(const SlotSet& slots);
   // Adds another shard's data for `slots`, which are empty here. Reads no disk.
   void ImportSlots(const SlotSet& slots, const RangeImport& import);
+  // For a salvage. Marks intervals of slots that have none yet, in key order, as lost.
+  Task<Status> AddLosses(std::vector<range::LostInterval> losses);
 
   // Begins a checkpoint at the applied address. Takes time linear in CountStagedRecords().
-  void Freeze();
+  // Returns what the checkpoint stores beside the files, if anything.
+  std::optional<RangeMetadata> Freeze();
   // Returns the exact state at the freeze. May be repeated after kNoSpace.
   Task<Result<FileSet>> Flush();
   // Disk bytes of replaced files that the next checkpoint would release.
@@ -153,6 +160,9 @@ class RangeIndex {
   // Filters and block indexes, which the budget does not cover.
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;
+
+  // Whether `file` has a run of a version that is no longer written.
+  bool HasOlderVersion(const SectionFile& file) const;
 
   // Requires StorageContext::repair.
   range::RunRepair& repair() { return repair_; }
@@ -186,6 +196,9 @@ class RangeIndex {
   Task<Status> ScanAroundLosses(range::KeySpace space, uint64_t rank, Direction direction,
                                 std::function<bool(const range::Entry&)> visit);
   range::RunRepair::Hooks CreateRepairHooks(LivenessCheck is_live);
+  // A run of version 2 proves that format level 5 is enabled, before the copy learns that from
+  // etcd.
+  void AdoptRunVersion(std::span<const range::RunRef> runs);
   // Returns false, after stopping the copy, if `memtable` has contradictory records.
   bool CheckConsistency(const range::Memtable* memtable);
   void RotateMemtable();
@@ -227,9 +240,10 @@ class RangeIndex {
   range::EdgeCache edges_;
   range::ScoreCache scores_;
   range::ActiveMemtable active_;
+  range::LostRanges lost_;
+  range::ChangeTracker changes_;
   range::RunSet runs_;
   range::FlushQueue flush_queue_;
-  range::LostRanges lost_;
   range::RunRepair repair_;
   TaskScope resize_task_;
   TaskScope rotation_task_;

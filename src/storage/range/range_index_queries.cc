@@ -9,7 +9,6 @@ using range::BlockLoader;
 using range::Entry;
 using range::FieldKey;
 using range::KeySpace;
-using range::Ordering;
 using range::Scanner;
 using range::ScoreKey;
 using range::Slices;
@@ -26,7 +25,7 @@ constexpr int64_t kMinBytesPerScoreField = 24;
 
 Result<std::optional<double>> DecodeScore(CollectionKey collection,
                                           const std::optional<Entry>& entry) {
-  if (!entry || entry->weight < 0) return std::nullopt;
+  if (!entry || entry->IsRemoval()) return std::nullopt;
   if (entry->value.size() == sizeof(double)) return LoadFixed<double>(entry->value.begin());
   return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a score of {} bytes",
                    collection.id, collection.slot, entry->value.size());
@@ -56,12 +55,12 @@ Slices RangeIndex::GetSlices(const KeySpace& space) {
 }
 
 bool RangeIndex::SortWrites(const KeySpace& space, size_t max_count) {
-  active_.RecordOrderedQuery(space.ordering);
+  active_.RecordOrderedQuery(space.space_id);
   bool is_sorted = true;
   const range::Memtable* inconsistent = nullptr;
   const auto sort_writes = [&](range::Memtable& memtable) {
     if (!memtable.HasUnsortedWrites(space)) return;
-    is_sorted &= memtable.SortWrites(space.ordering, max_count);
+    is_sorted &= memtable.SortWrites(space.space_id, max_count);
     if (!memtable.CheckConsistency()) inconsistent = &memtable;
   };
   if (range::Memtable* memtable = active_.memtable()) sort_writes(*memtable);
@@ -72,7 +71,7 @@ bool RangeIndex::SortWrites(const KeySpace& space, size_t max_count) {
 }
 
 void RangeIndex::PrefetchMembers(CollectionKey collection, std::span<const MemberLookup> lookups) {
-  const Slices field_slices = ListSlices({collection, Ordering::kByField});
+  const Slices field_slices = ListSlices({collection, KeySpaceId::kByField});
   if (field_slices.GetTotalWeight() < kMinPrefetchedMemberCount) return;
   range::BatchVector<FieldKey> field_keys;
   range::BatchVector<std::string_view> keys;
@@ -100,7 +99,7 @@ void RangeIndex::PrefetchMembers(CollectionKey collection, std::span<const Membe
       keys.push_back(score_keys.emplace_back(*score, lookups[index].member).view());
     }
   }
-  if (!keys.empty()) PrefetchRanks(ListSlices({collection, Ordering::kByScore}), keys);
+  if (!keys.empty()) PrefetchRanks(ListSlices({collection, KeySpaceId::kByScore}), keys);
 }
 
 bool RangeIndex::IsMemberCached(CollectionKey collection, ValueType type, MemberLookup lookup) {
@@ -129,7 +128,7 @@ void RangeIndex::FetchMember(BlockLoader& blocks, CollectionKey collection, Valu
   const auto score =
       FindScore(blocks, collection, lookup.member, /*counts_use=*/false).value_or(std::nullopt);
   if (!score || !lookup.reads_rank) return;
-  const KeySpace space{collection, Ordering::kByScore};
+  const KeySpace space{collection, KeySpaceId::kByScore};
   const ScoreKey key(*score, lookup.member);
   if (!lost_.CheckKey(space, key.view())) return;
   blocks.set_cache(cache_);
@@ -138,7 +137,7 @@ void RangeIndex::FetchMember(BlockLoader& blocks, CollectionKey collection, Valu
 
 Result<std::optional<Entry>> RangeIndex::FindField(BlockLoader& blocks, CollectionKey collection,
                                                    std::string_view field) {
-  const KeySpace space{collection, Ordering::kByField};
+  const KeySpace space{collection, KeySpaceId::kByField};
   const FieldKey key(field);
   Slices slices = ListMemtableSlices(space);
   if (const auto entry = FindInMemtables(slices, key.view())) return entry;
@@ -151,7 +150,7 @@ Result<std::optional<Entry>> RangeIndex::FindField(BlockLoader& blocks, Collecti
 
 Result<std::optional<double>> RangeIndex::FindScore(BlockLoader& blocks, CollectionKey collection,
                                                     std::string_view member, bool counts_use) {
-  const KeySpace space{collection, Ordering::kByField};
+  const KeySpace space{collection, KeySpaceId::kByField};
   if (scores_.capacity_bytes() == 0 || !lost_.Find(space).empty()) {
     ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, member));
     return DecodeScore(collection, entry);
@@ -204,7 +203,7 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
                                        : Scanner::VisitResult::kSeekAgain;
   };
   Scanner scanner(key_count, static_cast<int64_t>(rank), direction);
-  const bool is_by_score = space.ordering == Ordering::kByScore;
+  const bool is_by_score = space.space_id == KeySpaceId::kByScore;
   const bool has_losses = !lost_.Find(space).empty();
   const auto find_edge = [&] {
     return is_by_score && !has_losses ? edges_.Find(space.collection, direction) : nullptr;
@@ -278,7 +277,7 @@ Task<Status> RangeIndex::ScanAroundLosses(KeySpace space, uint64_t rank, Directi
 }
 
 uint64_t RangeIndex::CountMembers(CollectionKey collection) const {
-  return ListSlices({collection, Ordering::kByField}).GetTotalWeight();
+  return ListSlices({collection, KeySpaceId::kByField}).GetTotalWeight();
 }
 
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
@@ -286,13 +285,13 @@ Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey coll
   return RunQuery<std::optional<std::string>>(
       std::nullopt, [=, this](BlockLoader& blocks) -> Result<std::optional<std::string>> {
         ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, field));
-        if (!entry || entry->weight < 0) return std::nullopt;
+        if (!entry || entry->IsRemoval()) return std::nullopt;
         return std::string(entry->value);
       });
 }
 
 Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, uint32_t hash) {
-  const KeySpace space{collection, Ordering::kByField};
+  const KeySpace space{collection, KeySpaceId::kByField};
   return RunQuery<uint64_t>(space, [=, this](BlockLoader& blocks) {
     return CountReadableKeysBelow(space, blocks, FieldKey(hash).view());
   });
@@ -300,7 +299,7 @@ Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, ui
 
 Task<Status> RangeIndex::ScanFields(CollectionKey collection, uint64_t rank, Direction direction,
                                     FieldVisitor visit, ScanHints hints) {
-  const KeySpace space{collection, Ordering::kByField};
+  const KeySpace space{collection, KeySpaceId::kByField};
   const auto visit_entry = [visit](const Entry& entry) {
     return visit(FieldKey::DecodeMember(entry.key), entry.value);
   };
@@ -326,7 +325,7 @@ std::optional<std::optional<double>> RangeIndex::FindCachedScore(CollectionKey c
 
 Task<Result<uint64_t>> RangeIndex::CountScoresBelow(CollectionKey collection, double score,
                                                     std::string_view member) {
-  const KeySpace space{collection, Ordering::kByScore};
+  const KeySpace space{collection, KeySpaceId::kByScore};
   return RunQuery<uint64_t>(space, [=, this](BlockLoader& blocks) {
     return CountReadableKeysBelow(space, blocks, ScoreKey(score, member).view());
   });
@@ -334,7 +333,7 @@ Task<Result<uint64_t>> RangeIndex::CountScoresBelow(CollectionKey collection, do
 
 Task<Status> RangeIndex::ScanScores(CollectionKey collection, uint64_t rank, Direction direction,
                                     ScoreVisitor visit, ScanHints hints) {
-  const KeySpace space{collection, Ordering::kByScore};
+  const KeySpace space{collection, KeySpaceId::kByScore};
   const auto visit_entry = [visit](const Entry& entry) {
     return visit(ScoreKey::DecodeMember(entry.key), ScoreKey::DecodeScore(entry.key));
   };

@@ -9,7 +9,7 @@ namespace pinkv::range {
 namespace {
 
 constexpr auto kGetSortKey = [](const auto& extent) {
-  return std::pair(extent.collection.value, Ordering{extent.ordering});
+  return std::pair(extent.collection.value, KeySpaceId{extent.space_id});
 };
 
 // Marks the sections of entry.file outside the sorted `used_slots` as dropped. Returns their size.
@@ -53,9 +53,9 @@ bool SlotRun::AddGroup(std::shared_ptr<const BlockGroup> added,
                        .weight_base = weight_before - group.blocks[first_block].weight_before,
                        .first_block = first_block,
                        .last_block = static_cast<uint16_t>(first_block + stored.block_count - 1),
-                       .ordering = stored.ordering});
+                       .space_id = stored.space_id});
     first_block += stored.block_count;
-    if (stored.ordering == Ordering::kByField) {
+    if (HasValues(stored.space_id)) {
       member_count += RunSlice{.extents = extents}.GetTotalWeight() - weight_before;
     }
   }
@@ -77,6 +77,14 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
   ListFiles();
 }
 
+bool Run::HasVersion(RunVersion version, const SectionFile* file) const {
+  const auto is_match = [&](const std::shared_ptr<const BlockGroup>& group) {
+    return group->version == version && (file == nullptr || group->file.get() == file);
+  };
+  return std::ranges::any_of(
+      parts_, [&](const SlotRunRef& part) { return std::ranges::any_of(part->groups, is_match); });
+}
+
 uint64_t Run::ComputeTag(uint16_t run_index) const {
   uint64_t identity = disk_bytes_ << 1;
   for (const FileSetEntry& entry : files_) identity += entry.file->checksum();
@@ -90,8 +98,8 @@ std::optional<bool> Run::MatchesTag(uint64_t tag) const {
 }
 
 std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
-  FoundExtents& result = last_results_[std::to_underlying(space.ordering)];
-  if (result.collection != space.collection) result = {space.collection, SearchExtents(space)};
+  FoundExtents& result = last_results_[HasValues(space.space_id) ? 1 : 0];
+  if (result.space != space) result = {space, SearchExtents(space)};
   return result.extents;
 }
 
@@ -99,7 +107,7 @@ std::span<const Extent> Run::SearchExtents(const KeySpace& space) const {
   const auto slot = std::ranges::lower_bound(slots_, space.collection.slot);
   if (slot == slots_.end() || *slot != space.collection.slot) return {};
   const std::vector<Extent>& extents = parts_[slot - slots_.begin()]->extents;
-  const std::pair key(space.collection.id.value, space.ordering);
+  const std::pair key(space.collection.id.value, space.space_id);
   const auto is_below = [&](const Extent& extent) { return kGetSortKey(extent) < key; };
   const auto is_equal = [&](const Extent& extent) { return kGetSortKey(extent) == key; };
   // A slot's only sorted set needs one search instead of two.

@@ -11,7 +11,7 @@ constexpr size_t kGroupsPerStep = 512;
 constexpr size_t kExtentsPerStep = 4096;
 
 RunPosition GetExtentStart(SlotId slot, const Extent& extent) {
-  return {{{slot, extent.collection}, extent.ordering},
+  return {{{slot, extent.collection}, extent.space_id},
           std::string(extent.group->GetSeparator(extent.first_block))};
 }
 
@@ -22,7 +22,7 @@ void AppendGroup(SlotRun& part, const LayoutGroup& source) {
   std::vector<StoredExtent> extents;
   extents.reserve(source.extents.size());
   for (const Extent& extent : source.extents) {
-    extents.push_back({extent.collection, extent.ordering,
+    extents.push_back({extent.collection, extent.space_id,
                        static_cast<uint16_t>(extent.last_block - extent.first_block + 1)});
   }
   PINKV_CHECK(part.AddGroup(group, extents), "the groups of slot {} are out of order", part.slot);

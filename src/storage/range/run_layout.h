@@ -15,7 +15,7 @@ namespace pinkv::range {
 // A point in the order of a run's entries.
 struct RunPosition {
   static RunPosition GetSlotStart(size_t slot) {
-    return {{{SlotId{static_cast<uint16_t>(slot)}, CollectionId{}}, Ordering::kByField}, ""};
+    return {{{SlotId{static_cast<uint16_t>(slot)}, CollectionId{}}, KeySpaceId::kByField}, ""};
   }
   static RunPosition GetEnd() { return GetSlotStart(kSlotCount); }
 

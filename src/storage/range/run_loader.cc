@@ -56,13 +56,18 @@ Task<Result<GroupIndex>> ReadGroupIndex(Executor& executor, RepairSource* repair
   if (!loaded.corrects_indexes || index.error().code != ErrorCode::kCorruption) co_return error;
   const Result<std::string> corrected =
       co_await ReadCorrectedBytes(executor, loaded.file, loaded.section, begin, end);
-  if (corrected) index = DecodeGroupIndex(*corrected, seed);
+  std::string bytes = corrected.value_or("");
+  index = DecodeGroupIndex(bytes, seed);
   if (!index && loaded.file->salt() == 0) {
-    index = DecodeGroupIndex(
-        co_await RebuildGroupIndex(executor, loaded.file, loaded.section, begin, end));
+    bytes = co_await RebuildGroupIndex(executor, loaded.file, loaded.section, begin, end);
+    index = DecodeGroupIndex(bytes);
   }
   if (!index) co_return error;
-  if (repair != nullptr) repair->ReportDamage(file, error.error());
+  if (repair != nullptr) {
+    repair->ReportDamage(file, error.error());
+    // It proves the blocks in its chunk.
+    repair->SetRebuiltBlock(*file, range.begin, std::move(bytes));
+  }
   co_return index;
 }
 
@@ -74,6 +79,10 @@ Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection
   while (index_offset < end_offset) {
     CO_ASSIGN_OR_RETURN(GroupIndex index, co_await ReadGroupIndex(executor, repair, loaded,
                                                                   index_offset, end_offset));
+    if (!index.tombstones.empty()) {
+      co_return loaded.DescribeError(ErrorCode::kUnsupportedVersion,
+                                     "this version cannot apply range tombstones");
+    }
     BlockGroup& group = *index.group;
     if (group.GetDataSize() > index_offset) break;
     end_offset = index_offset - group.GetDataSize();

@@ -10,7 +10,7 @@ std::optional<KeySpace> RunMerger::Input::PeekKeySpace() const {
   if (part_index == run->parts().size()) return std::nullopt;
   const SlotRun& part = *run->parts()[part_index];
   const Extent& extent = part.extents[extent_index];
-  return KeySpace{{part.slot, extent.collection}, extent.ordering};
+  return KeySpace{{part.slot, extent.collection}, extent.space_id};
 }
 
 std::span<const Extent> RunMerger::Input::TakeExtents() {
@@ -131,8 +131,11 @@ Status RunMerger::MergeEntries(int64_t cost, EntrySink emit, std::optional<SpanS
       return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a key of weight {}",
                        space_.collection.id, space_.collection.slot, entry.weight);
     }
-    const bool replaces_value = space_.ordering == Ordering::kByField && !entry.is_removal;
-    if (entry.weight != 0 || replaces_value) emit(space_, entry);
+    if (entry.weight != 0 || (HasValues(space_.space_id) && !entry.is_removal)) {
+      emit(space_, entry);
+    } else if (lost_ != nullptr && lost_->NeedsRemoval(space_, entry.key)) {
+      emit(space_, {.key = entry.key, .marks_absence = true});
+    }
   }
   return verification_status_;
 }

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "storage/log/storage_context.h"
+#include "storage/range/lost_ranges.h"
 #include "storage/range/merging_cursor.h"
 #include "storage/range/run_layout.h"
 
@@ -33,6 +34,8 @@ class RunMerger : private BlockSource {
 
   // Finishes before the first entry at or above `end`, where the runs may be incomplete.
   void SetEnd(RunPosition end) { end_ = std::move(end); }
+  // Keeps the removals in the intervals of `lost`. See Entry::marks_absence.
+  void KeepRemovals(const LostRanges& lost) { lost_ = &lost; }
   bool is_finished() const { return is_finished_; }
   // Yields, then passes entries of about `cost` to `emit` in order. Omits those that cancel out.
   // Entries that need no merging may go to `emit_span` instead.
@@ -65,6 +68,7 @@ class RunMerger : private BlockSource {
   StorageContext& context_;
   WorkClass work_class_;
   CollectionFilter is_needed_;
+  const LostRanges* lost_ = nullptr;
   std::vector<Input> inputs_;  // From newest to oldest.
   RunPosition end_ = RunPosition::GetEnd();
   KeySpace space_;

@@ -1,19 +1,12 @@
 #include "storage/range/run_repair.h"
 
+#include "storage/range/score_derivation.h"
+
 namespace pinkv::range {
 namespace {
 
 bool HasFile(const Run& run, const SectionFileRef& file) {
   return std::ranges::count(run.files(), file, &FileSetEntry::file) > 0;
-}
-
-Task<MemberPage> ExtractMembers(Task<LayerPage> read) {
-  LayerPage page = co_await read;
-  MemberPage content{.interval = std::move(page.interval), .damage = std::move(page.damage)};
-  for (auto& [key, sum] : page.entries) {
-    if (sum.weight > 0) content.members.emplace_hint(content.members.end(), key, sum.value);
-  }
-  co_return content;
 }
 
 }  // namespace
@@ -24,50 +17,41 @@ bool RunRepair::StartRepairs() {
 }
 
 Task<MemberPage> RunRepair::ReadMembers(MemberInterval interval, BlockCheck check) {
-  if (const Status status = lost_.LimitToReadablePrefix(interval); !status) {
-    co_return MemberPage{.interval = std::move(interval), .damage = status.error()};
-  }
-  PageReader reader(context_, check);
-  co_return co_await ExtractMembers(ReadAllLayers(reader, interval));
+  co_return ExtractMembers(co_await ReadAllLayers(check, std::move(interval)));
 }
 
-Task<PartialPage> RunRepair::ReadPartialMembers(MemberInterval interval) {
-  if (!lost_.LimitToReadablePrefix(interval))
-    co_return PartialPage{.page = {.interval = std::move(interval)}};
-  PageReader reader(context_, BlockCheck::kPartial);
-  LayerPage page = co_await ReadAllLayers(reader, interval);
-  PartialPage partial{{.interval = std::move(page.interval)}, page.total_weight};
-  for (auto& [key, sum] : page.entries) {
-    if (!sum.is_removal) partial.page.members.emplace(key, std::move(sum.value));
-  }
-  co_return partial;
-}
-
-Task<LayerPage> RunRepair::ReadAllLayers(PageReader& reader, const MemberInterval& interval) {
+Task<LayerPage> RunRepair::ReadAllLayers(BlockCheck check, MemberInterval interval) {
+  PageReader reader(context_, check, &lost_);
   std::optional<Task<LayerPage>> read;
   hooks_.visit_memtables(GetKeySpace(interval), [&](Slices& slices) {
     runs_.AppendSlices(GetKeySpace(interval), slices);
     read.emplace(reader.Read(slices, interval));
   });
-  return std::move(*read);
+  co_return co_await *read;
+}
+
+LossSurvey RunRepair::CreateSurvey(const LostInterval& lost) {
+  return {*context_.repair, std::bind_front(&RunRepair::ReadAllLayers, this, BlockCheck::kProven),
+          lost};
+}
+
+Task<Members> RunRepair::FindOutdatedMembers(LostInterval lost) {
+  LossSurvey survey = CreateSurvey(lost);
+  co_return co_await survey.FindOutdatedMembers(
+      runs_.changes().GetLastChange(runs_.GetRuns(), {{lost.slot, kLostRangeCollection}}));
 }
 
 Task<> RunRepair::AuditLostRanges(LossAudit& audit) {
-  for (MemberInterval interval : lost_.List()) {
+  for (const LostInterval& interval : lost_.List()) {
     if (!hooks_.is_live({interval.slot, interval.collection})) continue;
-    // Rewriting the slot for a part of the interval would repeat at every audit.
-    Result<MemberPage> page;
-    while ((page = co_await context_.repair->FetchMembers(interval)) && !page->damage &&
-           page->interval.end != interval.end) {
-      interval.begin = *page->interval.end;
+    LossSurvey survey = CreateSurvey(interval);
+    Result<bool> is_recoverable = co_await survey.CanRestoreMembers();
+    if (is_recoverable == false) {
+      is_recoverable =
+          IsDerivable(interval, lost_) || !(co_await FindOutdatedMembers(interval)).empty();
     }
-    // The rewrite derives an ordering by score from an intact one by field.
-    const bool is_derivable =
-        interval.is_by_score &&
-        lost_.Find({{interval.slot, interval.collection}, Ordering::kByField}).empty();
-    const bool is_confirmed = page && page->damage && !is_derivable;
-    audit.AddLoss(interval.slot, is_confirmed);
-    if (!page || is_confirmed) continue;
+    audit.AddLoss(interval.slot, /*is_confirmed=*/is_recoverable == false);
+    if (!is_recoverable.value_or(false)) continue;
     for (const RunRef& run : runs_.GetRuns()) {
       const std::span<const Extent> extents =
           run->FindExtents({{interval.slot, kLostRangeCollection}});
@@ -184,8 +168,9 @@ RunRewriter RunRepair::CreateRewriter(uint64_t reservation, std::span<const RunR
   };
   return {context_,
           cache_,
-          {inputs, has_all_runs, *file.data_file(), lost_, rebuilder_, is_needed,
-           std::bind_front(&RunRepair::ReadOtherLayers, this, reservation), older_run_bytes}};
+          {inputs, has_all_runs, *file.data_file(), lost_, runs_.changes(), rebuilder_, is_needed,
+           std::bind_front(&RunRepair::ReadOtherLayers, this, reservation),
+           std::bind_front(&RunRepair::FindOutdatedMembers, this), older_run_bytes}};
 }
 
 Task<LayerPage> RunRepair::ReadOtherLayers(uint64_t reservation, Age age, PageReader& reader,

@@ -33,16 +33,18 @@ class RunRepair {
   bool StartRepairs();
   // The committed members in a prefix of `interval`, as of the call.
   Task<MemberPage> ReadMembers(MemberInterval interval, BlockCheck check);
-  Task<PartialPage> ReadPartialMembers(MemberInterval interval);
   Task<MemberCandidates> ReadCandidates(MemberInterval interval) {
     return rebuilder_.ReadCandidates(std::move(interval));
   }
-  // Counts the lost intervals of live collections. If another copy can read one, it is repaired.
+  // Counts the lost intervals of live collections. If another copy can read a member of one,
+  // it is repaired.
   Task<> AuditLostRanges(LossAudit& audit);
 
  private:
-  // Uses the layers only during the call.
-  Task<LayerPage> ReadAllLayers(PageReader& reader, const MemberInterval& interval);
+  // As of the start of the task.
+  Task<LayerPage> ReadAllLayers(BlockCheck check, MemberInterval interval);
+  LossSurvey CreateSurvey(const LostInterval& lost);
+  Task<Members> FindOutdatedMembers(LostInterval lost);
   Task<> RepairFiles();
   SectionFileRef FindDamagedFile(bool must_be_due) const;
   // Sets `slot` to the one that it was working on.

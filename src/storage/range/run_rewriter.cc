@@ -3,21 +3,13 @@
 #include <set>
 
 #include "base/logging.h"
-#include "base/serialization.h"
-#include "storage/range/damaged_block.h"
-#include "storage/range/key_encoding.h"
+#include "storage/log/damaged_file.h"
+#include "storage/range/score_derivation.h"
 
 namespace pinkv::range {
 namespace {
 
-// A sorted set's field entry has a score as its value. This one stands in where no query sees it.
-constexpr std::string_view kHiddenValue("\0\0\0\0\0\0\0\0", sizeof(double));
-// These zeros keep a filler key below the end of its interval, and distinct from any member.
-constexpr size_t kFillerPaddingBytes = 24;
-constexpr int64_t kFillersPerStep = 1024;
-// Bounds the memory of DeriveScorePage. Each call reads the whole ordering by field.
-constexpr size_t kMaxDerivedPageBytes = 16 * kMiB;
-constexpr size_t kPageEntryOverheadBytes = 128;
+constexpr size_t kExtentsPerStep = 1024;
 
 const LayerSum& FindSum(const LayerPage& page, const std::string& key) {
   static const LayerSum kAbsent;
@@ -25,47 +17,9 @@ const LayerSum& FindSum(const LayerPage& page, const std::string& key) {
   return entry == page.entries.end() ? kAbsent : entry->second;
 }
 
-std::string MakeFillerKey(const MemberInterval& interval, int64_t index) {
-  std::string key = interval.begin + std::string(kFillerPaddingBytes, '\0');
-  AppendFixed(key, std::byteswap(index));
-  return key;
-}
-
-Slices FindSlices(std::span<const RunRef> runs, const KeySpace& space) {
-  Slices slices;
-  for (size_t index = runs.size(); index-- > 0;) {
-    const std::span<const Extent> extents = runs[index]->FindExtents(space);
-    if (!extents.empty()) slices.runs.push_back({extents, index});
-  }
-  return slices;
-}
-
-// Computes a prefix of `interval`, in the ordering by score, from the ordering by field of the same
-// sorted set. `runs` are all runs, and have no lost field of it.
-Task<LayerPage> DeriveScorePage(PageReader& reader, std::span<const RunRef> runs,
-                                MemberInterval interval) {
-  const KeySpace field_space{{interval.slot, interval.collection}, Ordering::kByField};
-  const Slices slices = FindSlices(runs, field_space);
-  LayerPage derived{.interval = std::move(interval)};
-  size_t byte_count = 0;
-  for (MemberInterval remaining = MakeWholeInterval(field_space);;) {
-    LayerPage fields = co_await reader.Read(slices, remaining);
-    if (fields.damage) co_return fields;
-    for (const auto& [field, sum] : fields.entries) {
-      if (sum.weight <= 0 || sum.value.size() != sizeof(double)) continue;
-      const ScoreKey key(LoadFixed<double>(sum.value.data()), FieldKey::DecodeMember(field));
-      if (key.view() < derived.interval.begin) ++derived.weight_before;
-      if (!derived.interval.Contains(key.view())) continue;
-      derived.entries.emplace(key.view(), LayerSum{.weight = 1});
-      byte_count += kPageEntryOverheadBytes + key.view().size();
-      while (byte_count > kMaxDerivedPageBytes && derived.entries.size() > 1) {
-        derived.interval.end = derived.entries.extract(std::prev(derived.entries.end())).key();
-        byte_count -= kPageEntryOverheadBytes + derived.interval.end->size();
-      }
-    }
-    if (!fields.interval.end) co_return derived;
-    remaining.begin = std::move(*fields.interval.end);
-  }
+// A read error may be transient, so it takes precedence over what the other copies report.
+const Error& SelectBlockingError(const LayerPage& page, const MemberPage& content) {
+  return page.damage && page.damage->code == ErrorCode::kIo ? *page.damage : *content.damage;
 }
 
 }  // namespace
@@ -74,10 +28,13 @@ RunRewriter::RunRewriter(StorageContext& context, BlockCache& cache, Options opt
     : context_(context),
       cache_(cache),
       options_(std::move(options)),
+      input_reader_(context, BlockCheck::kProven, options_.has_all_runs ? &options_.lost : nullptr),
       reader_(context),
-      unverified_reader_(context, BlockCheck::kBlockOnly),
       writer_(context, cache, WorkClass::kFlush, options_.older_run_bytes,
-              options_.inputs.front()->disk_bytes()) {}
+              options_.inputs.front()->disk_bytes(),
+              [&changes = options_.changes, inputs = options_.inputs](const KeySpace& space) {
+                return changes.GetLastChange(inputs, space);
+              }) {}
 
 Task<Status> RunRewriter::Rewrite(RunPosition begin, RunPosition end) {
   const SlotId slot = begin.space.collection.slot;
@@ -86,8 +43,8 @@ Task<Status> RunRewriter::Rewrite(RunPosition begin, RunPosition end) {
     const auto part = std::ranges::lower_bound(run->parts(), slot, {}, &SlotRun::slot);
     if (part == run->parts().end() || (*part)->slot != slot) continue;
     for (size_t index = 0; const Extent& extent : (*part)->extents) {
-      if (++index % kFillersPerStep == 0) co_await context_.runtime.Yield();
-      const KeySpace space{{slot, extent.collection}, extent.ordering};
+      if (++index % kExtentsPerStep == 0) co_await context_.runtime.Yield();
+      const KeySpace space{{slot, extent.collection}, extent.space_id};
       if (space >= begin.space && end.IsAbove(space, "")) spaces.insert(space);
     }
   }
@@ -107,38 +64,26 @@ Task<Status> RunRewriter::RewriteInterval(MemberInterval remaining) {
   const KeySpace space = GetKeySpace(remaining);
   const Slices slices = FindSlices(options_.inputs, space);
   written_weight_ = 0;
-  open_loss_.reset();
+  incomplete_.reset();
   rebuilt_interval_.reset();
+  surveyed_begin_.reset();
   while (options_.is_needed(space.collection)) {
     CO_RETURN_IF_ERROR(co_await writer_.PrepareStep());
-    LayerPage page{.interval = remaining};
-    const Status is_readable =
-        options_.has_all_runs ? options_.lost.LimitToReadablePrefix(page.interval) : Status();
-    if (is_readable) {
-      page = co_await reader_.Read(slices, page.interval);
-    } else {
-      page.damage = is_readable.error();
-    }
-    const bool is_verified = !page.damage;
-    if (!is_verified && is_readable && options_.has_all_runs) {
-      page = co_await unverified_reader_.Read(slices, page.interval);
-    }
-    if (!page.damage) CloseLoss(page.weight_before);
-    if (is_verified) {
+    LayerPage page = co_await input_reader_.Read(slices, remaining);
+    std::optional<std::string> end = page.interval.end;
+    if (page.IsComplete()) {
+      CO_RETURN_IF_ERROR(CloseIncompleteInterval(page.weight_before));
       WriteEntries(page);
     } else {
-      CO_ASSIGN_OR_RETURN(page.interval.end, co_await PatchPrefix(page));
+      CO_ASSIGN_OR_RETURN(end, co_await RestorePrefix(std::move(page)));
     }
-    if (page.interval.end == remaining.end) {
-      CloseLoss(slices.GetTotalWeight());
-      break;
-    }
-    remaining.begin = std::move(*page.interval.end);
+    if (end == remaining.end) co_return CloseIncompleteInterval(slices.GetTotalWeight());
+    remaining.begin = std::move(*end);
   }
   co_return {};
 }
 
-Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page) {
+Task<Result<std::optional<std::string>>> RunRewriter::RestorePrefix(LayerPage page) {
   const MemberInterval& interval = page.interval;
   const CollectionKey collection{interval.slot, interval.collection};
   const auto conflict = MakeError(ErrorCode::kConflict, "slot {} needs all runs", interval.slot);
@@ -151,65 +96,108 @@ Task<Result<std::optional<std::string>>> RunRewriter::PatchPrefix(LayerPage page
   // A copy may have merged away parts of a collection that is dead by now.
   if (!options_.is_needed(collection)) co_return interval.end;
   if (!content) co_return MakeError(ErrorCode::kUnavailable, "{}", content.error());
-  if (content->damage) {
-    if (!options_.has_all_runs) co_return conflict;
-    if (!page.damage) {
-      page.interval = content->interval;
-      WriteEntries(page);
-      context_.runtime.ReachProbe("repair.unverified_block_used");
-      co_return interval.end;
-    }
-    if (interval.is_by_score && options_.lost.Find({collection, Ordering::kByField}).empty()) {
-      const LayerPage derived =
-          co_await DeriveScorePage(unverified_reader_, options_.inputs, content->interval);
-      if (!options_.is_needed(collection)) co_return interval.end;
-      if (!derived.damage) {
-        CloseLoss(derived.weight_before);
-        WriteEntries(derived);
-        co_return derived.interval.end;
-      }
-    }
-    const Error& damage = *page.damage;
-    const Error& blocking_error = damage.code == ErrorCode::kIo ? damage : *content->damage;
-    if (damage.code != ErrorCode::kDataLoss &&
-        !context_.repair->ConfirmLoss(options_.damaged_file, blocking_error)) {
-      co_return MakeError(ErrorCode::kUnavailable, "no copy can read its data: {}", blocking_error);
-    }
-    if (damage.code != ErrorCode::kDataLoss) {
-      if (!rebuilt_interval_ || !rebuilt_interval_->Contains(interval.begin)) {
-        auto rebuilt = co_await options_.rebuilder.RebuildOnAllCopies(content->interval);
-        if (!rebuilt) co_return MakeError(ErrorCode::kUnavailable, "{}", rebuilt.error());
-        rebuilt_interval_ = std::move(*rebuilt);
-        co_return interval.begin;
-      }
-      LimitInterval(content->interval, rebuilt_interval_->end);
-    }
-    if (!open_loss_) open_loss_ = content->interval;
-    open_loss_->end = co_await WriteProvenMembers(content->interval);
-    co_return open_loss_->end;
-  }
-
   // No suspension separates this from the fetch, so both show the same applied address.
   const LayerPage newer =
       co_await options_.read_other_layers(Age::kNewer, reader_, content->interval);
   if (newer.damage) co_return conflict;
+  content->interval = newer.interval;
+  if (content->damage) {
+    if (!options_.has_all_runs) co_return conflict;
+    CO_ASSIGN_OR_RETURN(const auto written, co_await TryOtherSources(page, *content));
+    if (written) co_return written->end;
+    if (page.damage && rebuilt_interval_ && rebuilt_interval_->Contains(interval.begin)) {
+      LimitInterval(content->interval, rebuilt_interval_->end);
+    }
+    UniteMembers(*content, page, newer);
+  }
   if (!options_.is_needed(collection)) co_return interval.end;
-  CO_RETURN_IF_ERROR(WriteDifference(*content, older, newer));
-  context_.runtime.ReachProbe("repair.range_restored");
-  co_return newer.interval.end;
+  CO_RETURN_IF_ERROR(WriteDifference(*content, older, page, newer));
+  if (!content->damage) context_.runtime.ReachProbe("repair.range_restored");
+  co_return content->interval.end;
 }
 
-// `newer` has the shortest interval.
+Task<Result<std::optional<MemberInterval>>> RunRewriter::TryOtherSources(
+    const LayerPage& page, const MemberPage& content) {
+  MemberInterval prefix = content.interval;
+  if (IsDerivable(prefix, options_.lost)) {
+    const LayerPage derived = co_await DeriveScorePage(reader_, options_.inputs, prefix);
+    if (!derived.damage) {
+      CO_RETURN_IF_ERROR(CloseIncompleteInterval(derived.weight_before));
+      WriteEntries(derived);
+      co_return derived.interval;
+    }
+  }
+  if (page.lost && surveyed_begin_ != page.lost->begin) {
+    outdated_members_ = co_await options_.find_outdated_members(*page.lost);
+    surveyed_begin_ = page.lost->begin;
+  }
+  // A block that has only a read error may soon be readable again.
+  if (!page.damage || (rebuilt_interval_ && rebuilt_interval_->Contains(prefix.begin)) ||
+      !context_.repair->ConfirmLoss(options_.damaged_file, SelectBlockingError(page, content))) {
+    co_return std::nullopt;
+  }
+  Result<MemberInterval> rebuilt = co_await options_.rebuilder.RebuildOnAllCopies(prefix);
+  if (!rebuilt) co_return MakeError(ErrorCode::kUnavailable, "{}", rebuilt.error());
+  rebuilt_interval_ = std::move(*rebuilt);
+  prefix.end = prefix.begin;
+  co_return prefix;
+}
+
+void RunRewriter::UniteMembers(MemberPage& content, const LayerPage& page, const LayerPage& newer) {
+  const MemberInterval& interval = content.interval;
+  // A destroyed entry may have replaced an outdated member.
+  if (page.lost && !page.damage) {
+    for (auto member = outdated_members_.lower_bound(interval.begin);
+         member != outdated_members_.end() && interval.Contains(member->first); ++member) {
+      content.members.insert(*member);
+    }
+  }
+  for (const LayerPage* layers : {&page, &newer}) {
+    for (const auto& [key, sum] : layers->entries) {
+      if (sum.is_removal) {
+        content.members.erase(key);
+      } else {
+        content.members[key] = sum.value;
+      }
+    }
+  }
+
+  if (!incomplete_) incomplete_ = {.interval = interval};
+  IncompleteInterval& incomplete = *incomplete_;
+  incomplete.interval.end = interval.end;
+  if (page.lost) {
+    incomplete.has_marker = true;
+    incomplete.filler_count += std::ranges::count_if(
+        page.filler_keys, [&](const std::string& key) { return interval.Contains(key); });
+    incomplete.last_change = std::max(
+        incomplete.last_change,
+        options_.changes.GetLastChange(options_.inputs, {{interval.slot, kLostRangeCollection}}));
+  }
+  for (const PageBlock& block : page.damaged_blocks) {
+    const FileRef& file = block.group->file->data_file();
+    incomplete.damaged_files.emplace(file->id(), file);
+    incomplete.last_change =
+        std::max(incomplete.last_change, options_.changes.GetLastChange(block.extent));
+  }
+  if (page.damage && (!incomplete.error || incomplete.error->code != ErrorCode::kIo)) {
+    incomplete.error = SelectBlockingError(page, content);
+  }
+}
+
+// `content` has the shortest interval.
 Status RunRewriter::WriteDifference(const MemberPage& content, const LayerPage& older,
-                                    const LayerPage& newer) {
-  const MemberInterval& interval = newer.interval;
+                                    const LayerPage& page, const LayerPage& newer) {
+  const MemberInterval& interval = content.interval;
+  const bool has_values = HasValues(interval.space_id);
+  const bool marks_absences =
+      content.damage && has_values && writer_.version() == RunVersion::kVersion2;
   std::set<std::string> keys;
   for (const auto& [key, value] : content.members) keys.insert(key);
-  for (const LayerPage* page : {&older, &newer}) {
-    for (const auto& [key, sum] : page->entries) keys.insert(key);
+  for (const LayerPage* layers : {&older, &page, &newer}) {
+    for (const auto& [key, sum] : layers->entries) keys.insert(key);
   }
   for (const std::string& key : keys) {
-    if (!interval.Contains(key)) break;
+    if (!interval.Contains(key)) continue;
     const auto member = content.members.find(key);
     const bool is_member = member != content.members.end();
     const LayerSum& older_sum = FindSum(older, key);
@@ -221,32 +209,26 @@ Status RunRewriter::WriteDifference(const MemberPage& content, const LayerPage& 
                        interval.collection, interval.slot);
     }
     std::string_view value;
-    if (existence == 1 && !interval.is_by_score) value = is_member ? member->second : kHiddenValue;
+    if (existence == 1 && has_values) value = is_member ? member->second : kHiddenValue;
     const bool replaces_value =
         existence == 1 && !newer.entries.contains(key) && value != older_sum.value;
-    if (weight != 0 || replaces_value) Write(GetKeySpace(interval), {key, value, weight});
+    if (weight != 0 || replaces_value) {
+      Write(GetKeySpace(interval), {key, value, weight});
+    } else if (marks_absences) {
+      Write(GetKeySpace(interval), {.key = key, .marks_absence = true});
+    }
   }
   return {};
 }
 
-// A block of a small run may span the whole collection, although it has few of its members.
-Task<std::optional<std::string>> RunRewriter::WriteProvenMembers(MemberInterval interval) {
-  if (interval.is_by_score) co_return interval.end;
-  const KeySpace space = GetKeySpace(interval);
-  PageReader reader(context_, BlockCheck::kVerifiedPartial);
-  const Slices slices = FindSlices(options_.inputs, space);
-  const LayerPage page = co_await reader.Read(slices, std::move(interval));
-  for (const auto& [key, sum] : page.entries) {
-    if (!sum.is_removal && IsFieldKey(key)) Write(space, {key, sum.value, 1});
-  }
-  co_return page.interval.end;
-}
-
 void RunRewriter::WriteEntries(const LayerPage& page) {
+  const KeySpace space = GetKeySpace(page.interval);
   for (const auto& [key, sum] : page.entries) {
-    if (!page.interval.Contains(key)) break;
-    if (sum.weight != 0 || (!page.interval.is_by_score && !sum.is_removal)) {
-      Write(GetKeySpace(page.interval), {key, sum.value, sum.weight});
+    if (sum.weight != 0 || (HasValues(space.space_id) && !sum.is_removal)) {
+      Write(space, {key, sum.value, sum.weight});
+    } else if (writer_.version() == RunVersion::kVersion2 &&
+               options_.lost.NeedsRemoval(space, key)) {
+      Write(space, {.key = key, .marks_absence = true});
     }
   }
 }
@@ -256,40 +238,50 @@ void RunRewriter::Write(const KeySpace& space, const Entry& entry) {
   written_weight_ += entry.weight;
 }
 
-void RunRewriter::CloseLoss(int64_t weight_before) {
-  std::optional<MemberInterval> interval = std::exchange(open_loss_, std::nullopt);
-  if (!interval) return;
-  const int64_t member_count = weight_before - std::exchange(written_weight_, weight_before);
-  if (member_count > 0) losses_.push_back({std::move(*interval), member_count});
+Status RunRewriter::CloseIncompleteInterval(int64_t weight_before) {
+  std::optional<IncompleteInterval> incomplete = std::exchange(incomplete_, std::nullopt);
+  if (!incomplete) return {};
+  const MemberInterval& interval = incomplete->interval;
+  const int64_t lost_count = weight_before - std::exchange(written_weight_, weight_before);
+  if (lost_count == 0 || !options_.is_needed({interval.slot, interval.collection})) return {};
+  if (lost_count < 0) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the copies have {} more members of collection {} in slot {} than its indexes",
+                     -lost_count, interval.collection, interval.slot);
+  }
+  if (incomplete->error && lost_count > incomplete->filler_count) {
+    if (!context_.repair->ConfirmLoss(options_.damaged_file, *incomplete->error)) {
+      return MakeError(ErrorCode::kUnavailable, "no copy can read its data: {}",
+                       *incomplete->error);
+    }
+    if (incomplete->has_marker && !context_.is_format_level_5_enabled) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "a node of version 0.4 may have members of collection {} in slot {} that it "
+                       "cannot supply; finish the upgrade",
+                       interval.collection, interval.slot);
+    }
+    kept_files_.merge(incomplete->damaged_files);
+  }
+  last_lost_change_ = std::max(last_lost_change_, incomplete->last_change);
+  losses_.push_back({std::move(incomplete->interval), static_cast<uint64_t>(lost_count)});
+  return {};
 }
 
 Task<Result<RunRewriter::Output>> RunRewriter::Finish() {
   Output output;
   CO_ASSIGN_OR_RETURN(output.run, co_await writer_.Finish());
-  CO_ASSIGN_OR_RETURN(output.lost_run, co_await WriteLosses(output.lost));
-  co_return output;
-}
-
-Task<Result<RunRef>> RunRewriter::WriteLosses(LostRanges& lost) {
-  RunWriter writer(context_, cache_, WorkClass::kFlush, /*older_run_bytes=*/0, /*input_bytes=*/0);
-  std::set<std::string> fields;
-  for (auto& [interval, member_count] : losses_) {
-    LogError("no copy can read {} members of collection {} in slot {}", member_count,
-             interval.collection, interval.slot);
+  for (const auto& [id, file] : kept_files_) {
+    CO_RETURN_IF_ERROR(co_await KeepDamagedFile(context_, file));
+  }
+  CO_ASSIGN_OR_RETURN(output.lost_run,
+                      co_await WriteLosses(context_, cache_, losses_, last_lost_change_));
+  for (LostInterval& loss : losses_) {
+    LogError("no copy can read {} members of collection {} in slot {}", loss.member_count,
+             loss.collection, loss.slot);
     context_.runtime.ReachProbe("repair.range_lost");
-    for (int64_t index = 0; index < member_count; ++index) {
-      if (index % kFillersPerStep == 0) CO_RETURN_IF_ERROR(co_await writer.PrepareStep());
-      writer.Add(GetKeySpace(interval),
-                 {MakeFillerKey(interval, index), interval.is_by_score ? "" : kHiddenValue, 1});
-    }
-    if (interval.end) interval.end = std::max(*interval.end, MakeFillerKey(interval, member_count));
-    fields.insert(Encode(interval));
-    lost.Add(interval);
+    output.lost.Add(std::move(loss));
   }
-  for (const std::string& field : fields) {
-    writer.Add({{losses_.front().interval.slot, kLostRangeCollection}}, {field, "", 1});
-  }
-  co_return co_await writer.Finish();
+  co_return output;
 }
 
 }  // namespace pinkv::range

@@ -317,7 +317,8 @@ Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cu
   const auto is_needed = [&](CollectionKey collection) {
     return !dropped_slots.Contains(collection.slot) && is_live_(collection);
   };
-  Result<MergeStep::Outcome> written = co_await step->Write(cache_, is_needed, older_run_bytes);
+  Result<MergeStep::Outcome> written =
+      co_await step->Write({cache_, lost_, changes_, is_needed, older_run_bytes});
   // A slot that was dropped during the step may have taken the damaged file out of the live runs.
   if (!written && IsMediaError(written.error()) &&
       std::ranges::any_of(inputs, [&](const RunRef& run) { return AwaitsRepair(*run); })) {

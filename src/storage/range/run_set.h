@@ -15,9 +15,12 @@ namespace pinkv::range {
 
 class RunSet {
  public:
-  RunSet(StorageContext& context, BlockCache& cache, RunMerger::CollectionFilter is_live)
+  RunSet(StorageContext& context, BlockCache& cache, const LostRanges& lost,
+         const ChangeTracker& changes, RunMerger::CollectionFilter is_live)
       : context_(context),
         cache_(cache),
+        lost_(lost),
+        changes_(changes),
         is_live_(std::move(is_live)),
         tasks_(context.runtime, &context.background_group) {}
 
@@ -43,6 +46,7 @@ class RunSet {
   void AppendSlices(const KeySpace& space, Slices& slices) const;
   // From oldest to newest.
   std::vector<RunRef> GetRuns() const;
+  const ChangeTracker& changes() const { return changes_; }
   size_t size() const { return runs_.size(); }
   bool is_merging() const { return !merges_.empty(); }
   uint64_t GetDiskBytes() const;
@@ -88,6 +92,8 @@ class RunSet {
 
   StorageContext& context_;
   BlockCache& cache_;
+  const LostRanges& lost_;
+  const ChangeTracker& changes_;
   RunMerger::CollectionFilter is_live_;
   std::vector<LiveRun> runs_;
   std::map<uint64_t, SlotSet> merges_;  // The slots dropped during each merge's current step.

@@ -25,18 +25,19 @@ EntryRange BlockPosition::PrefetchLikelyEntries(std::string_view key) const {
   constexpr size_t kMargin = 12;
   const BlockInfo& block = info();
   if (!block.cached.is_cached()) return {};
-  EntryRange range{0, block.entry_count};
+  const Block view = block.GetCachedBlock();
+  EntryRange range{0, view.count()};
   const uint64_t low = group().separator_words[block_index];
   const uint64_t high =
       block_index < extent->last_block ? group().separator_words[block_index + 1] : 0;
   // The first block of a key space has no lower bound.
   if (const uint64_t word = LoadKeyWord(key, 0); low != 0 && low < word && word < high) {
     const double fraction = static_cast<double>(word - low) / static_cast<double>(high - low);
-    const auto index = static_cast<size_t>(fraction * block.entry_count);
+    const auto index = static_cast<size_t>(fraction * static_cast<double>(view.count()));
     range = {index - std::min(index, kMargin), std::min(index + kMargin, range.end)};
   }
   block.cached.PrefetchHeader();
-  block.GetCachedBlock().Prefetch(range);
+  view.Prefetch(range);
   return range;
 }
 
@@ -90,9 +91,7 @@ bool RunSlice::Advance(BlockPosition& position, Direction direction) const {
 Status VerifyBlock(BlockPosition position, std::string_view bytes) {
   const BlockGroup& group = position.group();
   const uint32_t offset = position.info().offset;
-  const uint64_t seed = ComputeBlockSeed(group.file->salt(), position.extent->collection,
-                                         group.offset_in_section + offset);
-  if (Block::Verify(bytes, seed, position.extent->ordering)) return {};
+  if (Block::Verify(bytes, position.GetChecksumSeed(), position.extent->space_id)) return {};
   return MakeError(ErrorCode::kCorruption, "{}: the block at offset {} is damaged",
                    group.file->data_file()->path(), group.file_offset + offset);
 }

@@ -14,12 +14,12 @@ struct Extent {
   const BlockGroup* group = nullptr;
   uint64_t separator_word = 0;  // Of the first block.
   // Added to BlockInfo::weight_before, gives the key space's weight before a block in this run.
-  int64_t weight_base : 43 = 0;
-  uint64_t first_block : 10 = 0;
-  uint64_t last_block : 10 = 0;
-  Ordering ordering : 1 = Ordering::kByField;
+  int64_t weight_base : 42 = 0;
+  uint64_t first_block : 9 = 0;
+  uint64_t last_block : 9 = 0;
+  KeySpaceId space_id : 4 = KeySpaceId::kByField;
 };
-static_assert(sizeof(Extent) == 32);
+static_assert(sizeof(Extent) == 32 && kMaxBlocksPerGroup <= 1 << 9 && kKeySpaceCount <= 1 << 4);
 
 struct BlockPosition {
   const Extent* extent = nullptr;
@@ -28,6 +28,10 @@ struct BlockPosition {
   const BlockGroup& group() const { return *extent->group; }
   const BlockInfo& info() const { return group().blocks[block_index]; }
   int64_t GetWeightBefore() const { return extent->weight_base + info().weight_before; }
+  uint64_t GetChecksumSeed() const {
+    return ComputeBlockSeed(group().file->salt(), extent->collection,
+                            group().offset_in_section + info().offset);
+  }
   // Interpolates where a cached block has `key`, and prefetches those entries.
   EntryRange PrefetchLikelyEntries(std::string_view key) const;
 };

@@ -23,10 +23,13 @@ std::string_view FindSeparator(std::string_view previous_key, std::string_view k
 }  // namespace
 
 RunWriter::RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class,
-                     uint64_t older_run_bytes, uint64_t input_bytes)
+                     uint64_t older_run_bytes, uint64_t input_bytes,
+                     LastChangeQuery get_last_change)
     : context_(context),
       cache_(cache),
       work_class_(work_class),
+      version_(SelectRunVersion(context)),
+      get_last_change_(std::move(get_last_change)),
       is_small_run_(2 * input_bytes < older_run_bytes),
       caches_score_blocks_(input_bytes <= std::min(older_run_bytes / kCachedRunDivisor,
                                                    cache.capacity_bytes() / 2)) {}
@@ -69,7 +72,7 @@ void RunWriter::AddEntries(const KeySpace& space, const Block& block, EntryRange
 }
 
 inline void RunWriter::AddToFilter(const KeySpace& space, std::string_view key) {
-  if (space.ordering == Ordering::kByField) {
+  if (HasValues(space.space_id)) {
     field_hashes_.push_back(ComputeFilterHash(space.collection.id, key));
   }
 }
@@ -82,6 +85,7 @@ Task<Result<RunRef>> RunWriter::Finish() {
 
 void RunWriter::BeginKeySpace(const KeySpace& space) {
   PINKV_CHECK(space_ < space);
+  PINKV_CHECK(version_ == RunVersion::kVersion2 || space.space_id <= KeySpaceId::kByScore);
   FinishBlock();
   if (parts_.empty() || parts_.back()->slot != space.collection.slot) {
     FinishSection();
@@ -89,6 +93,7 @@ void RunWriter::BeginKeySpace(const KeySpace& space) {
     parts_.push_back(std::make_shared<SlotRun>(SlotRun{.slot = space.collection.slot}));
   }
   space_ = space;
+  if (version_ == RunVersion::kVersion2) last_change_ = get_last_change_(space);
   previous_block_last_key_.reset();
 }
 
@@ -99,7 +104,8 @@ void RunWriter::FinishBlock() {
   BlockGroup& group = *index_.group;
   if (group.blocks.empty()) group.offset_in_section = file_->section_size();
   if (group.blocks.empty() || !previous_block_last_key_) {
-    index_.extents.push_back({.collection = collection, .ordering = space_->ordering});
+    index_.extents.push_back({.collection = collection, .space_id = space_->space_id});
+    group.SetLastChange(group.blocks.size(), last_change_);
   }
   ++index_.extents.back().block_count;
 
@@ -117,7 +123,7 @@ void RunWriter::FinishBlock() {
   group.AddBlock(separator, bytes.size(), weights);
   previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
   file_->Append(bytes);
-  if ((caches_score_blocks_ && space_->ordering == Ordering::kByScore) ||
+  if ((caches_score_blocks_ && !HasValues(space_->space_id)) ||
       cache_.used_bytes() + 2 * bytes.size() <= cache_.capacity_bytes()) {
     group.blocks.back().AddToCache(cache_, bytes);
   }
@@ -138,6 +144,8 @@ void RunWriter::FinishGroup() {
   group.blocks.shrink_to_fit();
   group.separator_words.shrink_to_fit();
   group.separators.shrink_to_fit();
+  group.last_changes.shrink_to_fit();
+  group.version = version_;
   const std::string bytes = EncodeGroupIndex(
       index_, ComputeIndexSeed(file_->salt(), parts_.back()->slot, file_->section_size()));
   file_->AppendIndex(bytes);

@@ -1,17 +1,31 @@
 // Writes sorted entries as a run, in files of about StorageContext::segment_size_bytes.
 #pragma once
 
+#include <functional>
+
 #include "storage/log/storage_context.h"
 #include "storage/range/run.h"
 
 namespace pinkv::range {
 
+// Without a salt, the checksum of an entry would prove nothing.
+inline RunVersion SelectRunVersion(const StorageContext& context) {
+  return context.is_format_level_5_enabled && context.files.writes_salted_files()
+             ? RunVersion::kVersion2
+             : RunVersion::kVersion1;
+}
+
 class RunWriter {
  public:
+  // Bounds the last change of the entries that are added to a key space.
+  using LastChangeQuery = std::function<ChangePosition(const KeySpace&)>;
+
   // Written blocks are added to `cache` while it has unused capacity. The sizes of all older runs
   // and of this run's input decide the size of its filters.
   RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class,
-            uint64_t older_run_bytes, uint64_t input_bytes);
+            uint64_t older_run_bytes, uint64_t input_bytes, LastChangeQuery get_last_change);
+
+  RunVersion version() const { return version_; }
 
   // Makes `key` the separator of the first block of `space`, so that the output can follow other
   // blocks of that key space. No added key of `space` is below it.
@@ -37,6 +51,8 @@ class RunWriter {
   StorageContext& context_;
   BlockCache& cache_;
   WorkClass work_class_;
+  RunVersion version_;
+  LastChangeQuery get_last_change_;
   bool is_small_run_;
   // Every rank needs a block of every run, so ranks would soon read most blocks of a small one.
   bool caches_score_blocks_;
@@ -52,7 +68,8 @@ class RunWriter {
   GroupIndex index_;
   std::vector<uint64_t> field_hashes_;
   std::optional<KeySpace> space_;
-  BlockBuilder block_;
+  ChangePosition last_change_;  // Of space_.
+  BlockBuilder block_{version_};
   std::optional<std::string> previous_block_last_key_;  // Within space_.
 };
 

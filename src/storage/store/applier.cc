@@ -135,6 +135,7 @@ Applier::WaitReason Applier::RunStep() {
     }
     if (cost >= kStepRecordCount) return WaitReason::kNextTurn;
     if (const std::optional<WaitReason> reason = CheckPreconditions()) return *reason;
+    core_.ranges->SetPosition({current_->batch.end.epoch, current_->batch.end.address});
     if (current_->change) {
       ApplyShardChange(*current_->change, current_->batch.address + kBatchHeaderBytes);
     } else {

@@ -75,7 +75,7 @@ void Checkpointer::Begin() {
   frozen_->properties = core_.properties.ToOptional();
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
-  core_.ranges->Freeze();
+  frozen_->ranges = core_.ranges->Freeze();
   freeze_deadline_ = postponement_deadline_ = kNoDeadline;
   is_requested_ = is_space_needed_ = false;
   changed_.NotifyAll();

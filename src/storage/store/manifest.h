@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "storage/keys/key_index_snapshot.h"
 #include "storage/log/log_recovery.h"
+#include "storage/range/range_metadata.h"
 #include "storage/store/expiry_state.h"
 #include "storage/store/shard_properties.h"
 #include "storage/store/store_options.h"
@@ -33,6 +34,7 @@ struct CheckpointMetadata {
   std::optional<ExpiryState> expiry_state;
   std::optional<SlotSet> lost_slots{};          // Never empty. Requires format level 5.
   std::optional<ShardProperties> properties{};  // Requires format level 5.
+  std::optional<RangeMetadata> ranges{};        // Requires format level 5.
 
   SlotSet GetLostSlots() const { return lost_slots.value_or(SlotSet()); }
   void SetLostSlots(const SlotSet& slots) {

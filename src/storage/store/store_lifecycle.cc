@@ -243,7 +243,10 @@ Task<Status> StoreImpl::OpenIndexes(const CheckpointParts& parts, Task<Status> o
   CO_ASSIGN_OR_RETURN(std::unique_ptr<KeySpace> space, std::move(keys));
   core_.keys =
       std::make_unique<KeyIndex>(std::move(space), *core_.log, parts.metadata.cut.position.address);
-  core_.ranges = RangeIndex::Create(core_.context, parts.range_files, std::move(ranges), is_live);
+  core_.ranges = RangeIndex::Create(core_.context, parts.range_files, std::move(ranges), is_live,
+                                    parts.metadata.ranges);
+  const LogPosition& cut = parts.metadata.cut.position;
+  core_.ranges->SetPosition({cut.epoch, cut.address});
   co_return Status{};
 }
 

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "runtime/async/combinators.h"
 #include "storage/keys/value_reader.h"
+#include "storage/range/member_changes.h"
 #include "storage/store/store_impl.h"
 
 namespace pinkv {
@@ -20,40 +21,20 @@ std::string EncodeWithoutExpiry(PutRecord record) {
   return encoded;
 }
 
-void SetMember(PartialPage& partial, std::string_view key, bool existed,
-               std::optional<std::string_view> value) {
-  MemberPage& page = partial.page;
-  if (!page.interval.Contains(key)) return;
-  if (partial.member_count) *partial.member_count += int{value.has_value()} - int{existed};
-  if (value) {
-    page.members[std::string(key)] = *value;
-  } else {
-    page.members.erase(std::string(key));
-  }
-}
-
-void ApplyRecord(PartialPage& partial, const Record& record) {
-  const MemberPage& page = partial.page;
-  const auto is_in_collection = [&](const auto* change) {
-    return change != nullptr && change->slot == page.interval.slot &&
-           change->collection == page.interval.collection;
-  };
-  if (const auto* field = std::get_if<FieldRecord>(&record); is_in_collection(field)) {
-    SetMember(partial, range::FieldKey(field->field).view(), field->existed, field->value);
-  }
-  const auto* score = std::get_if<ScoreRecord>(&record);
-  if (!is_in_collection(score)) return;
-  const auto& [slot, collection, member, old_score, new_score] = *score;
-  if (!page.interval.is_by_score) {
-    return SetMember(partial, range::FieldKey(member).view(), old_score.has_value(),
-                     new_score ? std::optional(range::ViewScoreBytes(*new_score)) : std::nullopt);
-  }
-  if (old_score) SetMember(partial, range::ScoreKey(*old_score, member).view(), true, std::nullopt);
-  if (new_score) SetMember(partial, range::ScoreKey(*new_score, member).view(), false, "");
+void ApplyRecord(MemberPage& page, const Record& record) {
+  range::VisitMemberChanges(record, [&](const range::KeySpace& space, std::string_view key,
+                                        std::optional<std::string_view> value) {
+    if (space != range::GetKeySpace(page.interval) || !page.interval.Contains(key)) return;
+    if (value) {
+      page.members[std::string(key)] = *value;
+    } else {
+      page.members.erase(std::string(key));
+    }
+  });
 }
 
 // A record that drops or imports the page's slot also ends the repair of that slot.
-Status ApplyBatches(PartialPage& page, std::string_view batches) {
+Status ApplyBatches(MemberPage& page, std::string_view batches) {
   while (!batches.empty()) {
     ASSIGN_OR_RETURN(const Batch batch, ReadBatch(batches));
     for (ByteReader records(batch.records); !records.empty();) {
@@ -159,37 +140,11 @@ Task<Result<VersionedPage>> StoreRepair::ReadMembers(MemberInterval interval,
                           address};
 }
 
-Task<Result<MemberPage>> StoreRepair::AdvancePage(VersionedPage versioned) {
-  VersionedPartialPage advanced{{.page = std::move(versioned.page)}, versioned.address};
-  CO_RETURN_IF_ERROR(co_await AdvancePartialPage(advanced));
-  co_return std::move(advanced.partial.page);
-}
-
-Task<Result<VersionedPartialPage>> StoreRepair::ReadPartialMembers(MemberInterval interval,
-                                                                   LogAddress minimum_address) {
-  CO_RETURN_IF_ERROR(co_await WaitUntilApplied(minimum_address));
-  const ActivityCount::Guard guard = store_.readers_.AddOperation();
-  const LogAddress address = core_.applied.address;
-  co_return VersionedPartialPage{
-      co_await core_.ranges->repair().ReadPartialMembers(std::move(interval)), address};
-}
-
-Task<Result<std::optional<MemberPage>>> StoreRepair::CompletePage(VersionedPartialPage other) {
-  CO_ASSIGN_OR_RETURN(VersionedPartialPage own,
-                      co_await ReadPartialMembers(other.partial.page.interval, other.address));
+Task<Status> StoreRepair::AdvancePages(std::span<VersionedPage> pages) {
   do {
-    CO_RETURN_IF_ERROR(co_await AdvancePartialPage(other));
-    CO_RETURN_IF_ERROR(co_await AdvancePartialPage(own));
-  } while (own.address != other.address);
-  auto& [page, member_count] = own.partial;
-  if (!member_count && page.interval.end == other.partial.page.interval.end) {
-    member_count = other.partial.member_count;
-  }
-  for (auto& [key, value] : other.partial.page.members) {
-    if (page.interval.Contains(key)) page.members.try_emplace(key, std::move(value));
-  }
-  if (member_count != std::ssize(page.members)) co_return std::nullopt;
-  co_return std::move(page);
+    for (VersionedPage& page : pages) CO_RETURN_IF_ERROR(co_await AdvancePage(page));
+  } while (!pages.empty() && pages.front().address != pages.back().address);
+  co_return {};
 }
 
 Task<Result<MemberCandidates>> StoreRepair::ReadCandidates(MemberInterval interval) {
@@ -198,7 +153,7 @@ Task<Result<MemberCandidates>> StoreRepair::ReadCandidates(MemberInterval interv
   co_return co_await core_.ranges->repair().ReadCandidates(std::move(interval));
 }
 
-Task<Status> StoreRepair::AdvancePartialPage(VersionedPartialPage& versioned) {
+Task<Status> StoreRepair::AdvancePage(VersionedPage& versioned) {
   auto& [page, address] = versioned;
   while (true) {
     CO_RETURN_IF_ERROR(co_await WaitUntilApplied(address));
@@ -229,6 +184,10 @@ bool StoreRepair::StartRepairs() {
   if (!core_.context.repair->HasDamagedFile(core_.leases->current_checkpoint().files)) return false;
   store_.checkpointer_.RequestToFreeSpace();
   return true;
+}
+
+bool StoreRepair::HasOlderRunVersion(const SectionFile& file) const {
+  return core_.IsReadable() && core_.ranges->HasOlderVersion(file);
 }
 
 Task<LossAudit> StoreRepair::AuditLosses() {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,6 @@ struct RecordAddress {
 struct VersionedPage {
   MemberPage page;
   LogAddress address;  // The page shows the state at this applied address.
-};
-
-struct VersionedPartialPage {
-  PartialPage partial;
-  LogAddress address;
 };
 
 // Part of a value cache.
@@ -78,13 +74,8 @@ class StoreRepair {
   // Waits until `minimum_address` is applied.
   Task<Result<VersionedPage>> ReadMembers(MemberInterval interval, LogAddress minimum_address,
                                           range::BlockCheck check);
-  // Brings another copy's page to the address that is applied when the task ends.
-  Task<Result<MemberPage>> AdvancePage(VersionedPage versioned);
-  Task<Result<VersionedPartialPage>> ReadPartialMembers(MemberInterval interval,
-                                                        LogAddress minimum_address);
-  // Unites another copy's page with this copy's members, at the address that is applied when the
-  // task ends. Returns nullopt unless their number proves that none is missing.
-  Task<Result<std::optional<MemberPage>>> CompletePage(VersionedPartialPage other);
+  // Brings other copies' pages to the address that is applied when the task ends.
+  Task<Status> AdvancePages(std::span<VersionedPage> pages);
   Task<Result<MemberCandidates>> ReadCandidates(MemberInterval interval);
   // Applied batches only. Unlike Store::ReadBatches, an error does not stop the copy.
   Task<Result<Buffer>> ReadBatches(LogAddress address, uint64_t max_bytes);
@@ -93,6 +84,8 @@ class StoreRepair {
   // checkpoint that releases the file. Returns false if no repair is left: the damaged files
   // have been replaced, and only a lease, a reader or an import keeps them.
   bool StartRepairs();
+  // Whether a rewrite of `file` would give it a newer run version.
+  bool HasOlderRunVersion(const SectionFile& file) const;
   // Asks the other copies for all lost data, and starts to restore what they have.
   Task<LossAudit> AuditLosses();
   // Rewrites a damaged manifest or import table from memory.
@@ -104,7 +97,7 @@ class StoreRepair {
   // Also waits for the end of a partial batch.
   Task<Status> WaitUntilApplied(LogAddress address);
   // Brings `versioned` to the address that is applied when the task ends.
-  Task<Status> AdvancePartialPage(VersionedPartialPage& versioned);
+  Task<Status> AdvancePage(VersionedPage& versioned);
   Task<Status> MoveCutToNewSegment();
 
   StoreImpl& store_;

@@ -15,8 +15,9 @@ Task<Result<LostIntervals>> FindLostIntervals(StorageContext& context, FileSet f
   CO_ASSIGN_OR_RETURN(const auto runs, co_await range::LoadRuns(context.runtime, std::move(files)));
   CO_ASSIGN_OR_RETURN(const auto ranges, co_await range::LostRanges::Load(context, runs));
   LostIntervals intervals;
-  for (const MemberInterval& interval : ranges.List()) {
-    intervals[{interval.slot, interval.collection}] += Encode(interval);
+  for (const range::LostInterval& interval : ranges.List()) {
+    intervals[{interval.slot, interval.collection}] +=
+        Encode<MemberInterval>(interval) + Encode(interval.member_count);
   }
   co_return intervals;
 }

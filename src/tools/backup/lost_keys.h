@@ -10,7 +10,8 @@
 
 namespace pinkv {
 
-// By slot and digest: the lost intervals of a large collection, encoded; empty for a lost value.
+// By slot and digest: the lost intervals of a large collection and their member counts, encoded;
+// empty for a lost value. An interval can lose further members within the same bounds.
 using LostKeys = std::map<SlotId, absl::flat_hash_map<KeyDigest, std::string>>;
 
 // Reads the indexes of `slots`, and no value.

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "storage/range/key_encoding.h"
 #include "storage/range/page_reader.h"
+#include "storage/range/run_loader.h"
 #include "tools/salvage/slot_members.h"
 
 namespace pinkv::salvage {
@@ -73,10 +74,12 @@ struct CollectionSource {
   // May shorten page.interval.
   Task<> AddVersions(MemberCandidates& page) {
     MemberInterval& interval = page.interval;
+    if (interval.space_id > KeySpaceId::kByScore) co_return;
+    const bool is_by_score = interval.space_id == KeySpaceId::kByScore;
     const uint64_t total_bytes = reader.EstimateBytes(interval.collection) + encoded_records.size();
-    if (interval.is_by_score && total_bytes > kMaxSortedSetBytes) co_return;
+    if (is_by_score && total_bytes > kMaxSortedSetBytes) co_return;
     FieldInterval fields;
-    if (!interval.is_by_score) {
+    if (!is_by_score) {
       // Field keys begin with a uniformly distributed hash of 32 bits.
       const uint64_t end_hash = (range::LoadKeyWord(interval.begin, 0) >> 32) + 1 +
                                 (kPageBytes << 32) / std::max(total_bytes, kPageBytes);
@@ -88,7 +91,7 @@ struct CollectionSource {
     MemberVersions members =
         co_await reader.ReadMembers(interval.collection, fields, ChunkPolicy::kAcceptVisibleDamage);
     for (auto& [key, version] : members.versions) {
-      if (!interval.is_by_score) {
+      if (!is_by_score) {
         page.AddVersion(key, std::move(version.value));
       } else if (version.value && version.value->size() == sizeof(double)) {
         const range::ScoreKey score_key(LoadFixed<double>(version.value->data()),
@@ -96,7 +99,7 @@ struct CollectionSource {
         page.AddVersion(std::string(score_key.view()), "");
       }
     }
-    if (interval.is_by_score) co_return;
+    if (is_by_score) co_return;
     for (auto& [key, value] : members.unverified_versions) page.AddVersion(key, std::move(value));
   }
 
@@ -104,6 +107,33 @@ struct CollectionSource {
   std::string encoded_records;
   std::vector<LoggedRecord> records;
   MemberReader reader;
+};
+
+// The runs that the checkpoint of one closed copy has for one slot.
+struct CheckpointSource {
+  Task<Status> Load(StorageContext& context, SlotId slot) {
+    FileSet files;
+    for (const SourceFile& file : copy->files) {
+      if (!file.may_hold_ranges || file.entry.dropped_slots.Contains(slot)) continue;
+      if (!file.has_directory) co_return MakeError(ErrorCode::kCorruption, "a run is unreadable");
+      files.push_back(file.entry);
+    }
+    CO_ASSIGN_OR_RETURN(
+        runs, co_await range::LoadRuns(context.runtime, SelectSlots(files, SlotSet(slot))));
+    CO_ASSIGN_OR_RETURN(lost, co_await range::LostRanges::Load(context, runs));
+    co_return {};
+  }
+
+  // An abandoned copy has a log that `history` does not continue.
+  bool IsBetween(ChangePosition last_change, const EpochHistory& history) const {
+    const LogOrigin& cut = copy->manifest.metadata.cut;
+    return cut.position.epoch >= last_change.epoch && cut.position.address >= last_change.address &&
+           FindCommonPrefix(cut.history, history) >= cut.position.address;
+  }
+
+  const SourceCopy* copy = nullptr;
+  std::vector<range::RunRef> runs{};
+  std::optional<range::LostRanges> lost{};  // Set once it is loaded.
 };
 
 }  // namespace
@@ -119,6 +149,7 @@ struct ClosedMemberFinder::LoadedCollection {
   std::vector<std::string> paths;
   std::shared_ptr<OpenCopies> open_copies;
   std::list<CollectionSource> sources;
+  std::vector<CheckpointSource> checkpoints;
   Semaphore mutex;  // A MemberReader serves one read at a time.
   bool is_loaded = false;
   bool was_used = false;
@@ -126,6 +157,52 @@ struct ClosedMemberFinder::LoadedCollection {
 
 Task<std::optional<MemberCandidates>> ClosedMemberFinder::FindMembers(StorageContext& context,
                                                                       MemberInterval interval) {
+  const auto collection =
+      co_await WaitForCollection({interval.slot, interval.collection}, context.hasher);
+  if (!collection) co_return std::nullopt;
+  MemberCandidates page{.interval = std::move(interval)};
+  if (*collection == nullptr) co_return page;
+  const Semaphore::Permit permit = co_await (*collection)->mutex.Acquire();
+  for (CollectionSource& source : (*collection)->sources) {
+    co_await source.AddVersions(page);
+    if (!std::exchange(source.report.status, {})) co_return std::nullopt;
+  }
+  co_return page;
+}
+
+Task<Result<MemberPage>> ClosedMemberFinder::FindOutdatedMembers(ShardId shard,
+                                                                 StorageContext& context,
+                                                                 MemberInterval interval,
+                                                                 ChangePosition last_change,
+                                                                 EpochHistory history) {
+  const auto not_found = MakeError(ErrorCode::kNotFound, "no closed copy has these members");
+  if (interval.slot.value >= kSlotCount) co_return not_found;
+  const auto collection =
+      co_await WaitForCollection({interval.slot, interval.collection}, context.hasher);
+  if (!collection)
+    co_return MakeError(ErrorCode::kUnavailable, "the closed copies are not open yet");
+  if (*collection == nullptr) co_return not_found;
+  const Semaphore::Permit permit = co_await (*collection)->mutex.Acquire();
+  for (CheckpointSource& source : (*collection)->checkpoints) {
+    FileRegistry& files = *source.copy->registry;
+    const std::string name = files.directory().substr(files.directory().rfind('/') + 1);
+    const std::optional<CopyDirectory> directory = ParseCopyDirectory(data_directory_, name);
+    if (!directory || directory->shard != shard || !source.IsBetween(last_change, history))
+      continue;
+    // Without a RepairSource, so that the live copy does not try to rewrite these files.
+    StorageContext closed{
+        .runtime = runtime_, .scheduler = scheduler_, .files = files, .hasher = context.hasher};
+    if (!source.lost && !co_await source.Load(closed, interval.slot)) continue;
+    range::PageReader reader(closed, range::BlockCheck::kProven, &*source.lost);
+    range::LayerPage page = co_await reader.Read(
+        range::FindSlices(source.runs, range::GetKeySpace(interval)), interval);
+    if (page.IsComplete()) co_return range::ExtractMembers(std::move(page));
+  }
+  co_return not_found;
+}
+
+Task<std::optional<std::shared_ptr<ClosedMemberFinder::LoadedCollection>>>
+ClosedMemberFinder::WaitForCollection(CollectionName name, const KeyHasher& hasher) {
   const auto entries = co_await runtime_.file_system().ListDirectory(data_directory_);
   if (!entries) co_return std::nullopt;
   std::vector<std::string> paths;
@@ -137,15 +214,13 @@ Task<std::optional<MemberCandidates>> ClosedMemberFinder::FindMembers(StorageCon
     }
   }
   std::ranges::sort(paths);
-  const CollectionName name(interval.slot, interval.collection);
-  MemberCandidates page{.interval = std::move(interval)};
-  if (paths.empty()) co_return page;
+  if (paths.empty()) co_return std::shared_ptr<LoadedCollection>();
 
   std::shared_ptr<LoadedCollection> collection = collections_[name];
   if (!collection || collection->paths != paths) {
     collection = collections_[name] = std::make_shared<LoadedCollection>(runtime_);
     collection->paths = std::move(paths);
-    scope_.Spawn(KeepCollectionLoaded(name, context.hasher, collection));
+    scope_.Spawn(KeepCollectionLoaded(name, hasher, collection));
   }
   const MonotonicTime deadline = runtime_.Now() + kLoadTimeout;
   while (!collection->is_loaded) {
@@ -153,12 +228,7 @@ Task<std::optional<MemberCandidates>> ClosedMemberFinder::FindMembers(StorageCon
     co_await loaded_.Wait(deadline);
   }
   collection->was_used = true;
-  const Semaphore::Permit permit = co_await collection->mutex.Acquire();
-  for (CollectionSource& source : collection->sources) {
-    co_await source.AddVersions(page);
-    if (!std::exchange(source.report.status, {})) co_return std::nullopt;
-  }
-  co_return page;
+  co_return collection;
 }
 
 Task<> ClosedMemberFinder::KeepCollectionLoaded(CollectionName name, KeyHasher hasher,
@@ -202,6 +272,9 @@ Task<Status> ClosedMemberFinder::LoadCollection(CollectionName name, KeyHasher h
   for (const SourceCopy& copy : open->copies) {
     co_await collection.sources.emplace_back(runtime_).Load(copy, name.first, name.second);
     CO_RETURN_IF_ERROR(collection.sources.back().report.status);
+    if (copy.has_checkpoint() && copy.manifest.metadata.owned_slots.Contains(name.first)) {
+      collection.checkpoints.push_back({&copy});
+    }
   }
   co_return {};
 }

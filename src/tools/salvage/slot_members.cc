@@ -80,7 +80,8 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
       co_await ReadMembers(range::kLostRangeCollection, {}, ChunkPolicy::kAcceptVisibleDamage);
   for (const auto& [key, version] : markers.versions) {
     const auto lost = Decode<MemberInterval>(key);
-    if (version.value && lost && !lost->is_by_score) lost_intervals_.push_back(*lost);
+    if (version.value && lost && lost->space_id == KeySpaceId::kByField)
+      lost_intervals_.push_back(*lost);
   }
 }
 
@@ -139,7 +140,7 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
 }
 
 range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId collection) const {
-  return {run.FindExtents({{history_.slot, collection}, range::Ordering::kByField})};
+  return {run.FindExtents({{history_.slot, collection}, KeySpaceId::kByField})};
 }
 
 Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
@@ -164,7 +165,8 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
         rebuilt = co_await ReadDamagedBlock(position, covered, candidates, members);
       }
       if (rebuilt.empty()) {
-        AddGap(members, std::move(covered), layer);
+        co_await ReadIntactEntries(range::PageBlock::Create(slice, position), covered, layer,
+                                   members);
         continue;
       }
       block = range::Block(rebuilt);
@@ -172,8 +174,26 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
     for (size_t index = 0; index < block->count(); ++index) {
       const range::Entry entry = block->GetEntry(index);
       if (!interval.Contains(entry.key)) continue;
-      members.versions[std::string(entry.key)] = {
-          entry.weight < 0 ? std::nullopt : std::optional<std::string>(entry.value), layer};
+      members.versions[std::string(entry.key)] = {range::GetVersion(entry), layer};
+    }
+  }
+}
+
+Task<> MemberReader::ReadIntactEntries(range::PageBlock block, const FieldInterval& covered,
+                                       size_t layer, MemberVersions& members) {
+  const SectionFile& file = *block.group->file;
+  const FileRange range = block.GetFileRange();
+  const std::string stored =
+      co_await ReadAvailableBytes(*file.data_file(), range.begin, range.size(), report_);
+  for (const range::Entry& entry : block.FindIntactEntries(stored, file.salt())) {
+    if (!covered.Contains(entry.key)) continue;
+    members.versions[std::string(entry.key)] = {range::GetVersion(entry), layer};
+  }
+  for (range::KeyGap& gap : block.gaps) {
+    FieldInterval hidden{std::max(gap.begin, covered.begin), covered.end};
+    if (gap.end && covered.Contains(*gap.end)) hidden.end = gap.end;
+    if (hidden.Contains(hidden.begin) && (!gap.end || *gap.end > covered.begin)) {
+      AddGap(members, std::move(hidden), layer);
     }
   }
 }
@@ -212,7 +232,7 @@ Task<std::string> MemberReader::ReadDamagedBlock(range::BlockPosition position,
     if (std::string rebuilt = co_await damaged.Rebuild(runtime_); !rebuilt.empty())
       co_return rebuilt;
   }
-  for (const range::Entry& entry : range::ListSurvivingEntries(stored)) {
+  for (const range::Entry& entry : range::ListSurvivingEntries(stored, block.group->version)) {
     members.unverified_versions.emplace_back(entry.key, range::GetVersion(entry));
   }
   co_return "";

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/log/repair_source.h"
+#include "storage/range/page_block.h"
 #include "storage/range/run.h"
 #include "tools/salvage/merged_log.h"
 
@@ -60,6 +61,9 @@ class MemberReader {
   Task<> ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
                     ChunkPolicy policy, const MemberCandidates* candidates,
                     MemberVersions& members);
+  // Adds the entries of a damaged block that their own checksums prove, and the gaps between them.
+  Task<> ReadIntactEntries(range::PageBlock block, const FieldInterval& covered, size_t layer,
+                           MemberVersions& members);
   // Returns the rebuilt block. Otherwise it adds to members.unverified_versions, and returns "".
   Task<std::string> ReadDamagedBlock(range::BlockPosition position, const FieldInterval& covered,
                                      const MemberCandidates* candidates, MemberVersions& members);

@@ -727,7 +727,7 @@ TEST(DataLossScenario, LostBlockOfASmallRunKeepsTheOtherMembers) {
       scenario.Restart();
       for (SimulatedNode* node : scenario.ListCopyNodes()) {
         const std::string path = scenario.GetFiles(*node).back().file->data_file()->path();
-        for (size_t offset = 0; offset < (is_hash ? 32 : 96); offset += 4) {
+        for (size_t offset = 0; offset < (is_hash ? 56 : 160); offset += 4) {
           scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
         }
         node->FindCopy(scenario.GetOwner())->store.context().repair->RequestScrub();
@@ -868,8 +868,10 @@ TEST(DataLossScenario, RanksOutsideALostIntervalStayExact) {
   const std::string key = scenario.MakeItemKey(0);
   for (SimulatedNode* node : scenario.ListCopyNodes()) {
     // The ordering by score follows the one by member.
-    const auto [path, offset] = scenario.FindText(*node, MakeItem(9'000)).back();
-    scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+    for (const size_t index : {9'000, 9'001}) {
+      const auto [path, offset] = scenario.FindText(*node, MakeItem(index)).back();
+      scenario.DamageBytes(*node, path, offset, Damage::kOverwritten);
+    }
     // A repair would derive the scores from an intact ordering by member.
     const auto [member_path, member_offset] = scenario.FindText(*node, MakeItem(100)).front();
     scenario.DamageBytes(*node, member_path, member_offset, Damage::kOverwritten);

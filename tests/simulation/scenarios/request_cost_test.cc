@@ -89,7 +89,7 @@ std::vector<CommandBudget> ListBudgets() {
        kLeaderboard,
        {"ZREVRANGE", "KEY", "0", "9", "WITHSCORES"},
        {1, 1, 0, 0, 0},
-       {1, 1, 0.094, 2900, 0}},
+       {1, 1, 0.094, 1300, 0}},
       {"Page",
        kLeaderboard,
        {"ZRANGE", "KEY", "RANK", "RANK"},

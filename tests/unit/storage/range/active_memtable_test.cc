@@ -26,7 +26,7 @@ TEST(ActiveMemtableTest, RotationWaitsForALargeStagedValue) {
 
 TEST(ActiveMemtableTest, IncrementalRotationMovesFewRecordsInEachStep) {
   constexpr int kRecordCount = 10'000;
-  const KeySpace space{{SlotId{1}, CollectionId{2}}, Ordering::kByField};
+  const KeySpace space{{SlotId{1}, CollectionId{2}}, KeySpaceId::kByField};
   ActiveMemtable active;
   for (int index = 0; index < kRecordCount; ++index) {
     active.Stage(FieldRecord{SlotId{1}, CollectionId{2}, std::to_string(index), false, "value"});
@@ -81,9 +81,9 @@ class IncrementalRotationTest : public testing::TestWithParam<bool> {
     std::map<std::string, int64_t> score_weights;
     for (Memtable* layer : layers) {
       if (layer == nullptr) continue;
-      layer->SortWrites(Ordering::kByScore, SIZE_MAX);
+      layer->SortWrites(KeySpaceId::kByScore, SIZE_MAX);
       ASSERT_TRUE(layer->CheckConsistency());
-      const auto slice = layer->FindSlice({kCollection, Ordering::kByScore});
+      const auto slice = layer->FindSlice({kCollection, KeySpaceId::kByScore});
       if (!slice) continue;
       for (auto cursor = slice->tree->Seek(slice->space, std::nullopt, Direction::kAscending);
            cursor.IsValid(); cursor.Advance(Direction::kAscending)) {

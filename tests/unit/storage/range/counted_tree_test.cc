@@ -15,7 +15,7 @@ void VerifyProbe(CountedTree& tree, const TreeModel& model, const TreeModel::key
   const auto& [space, key] = probe;
   const auto bound = model.lower_bound(probe);
   EXPECT_EQ(tree.Find(space, key).has_value(), model.contains(probe));
-  tree.CompleteUpdates(Ordering::kByField);
+  tree.CompleteUpdates(KeySpaceId::kByField);
   int64_t expected_sum = 0;
   for (auto entry = model.lower_bound({space, ""}); entry != bound; ++entry)
     expected_sum += entry->second;

@@ -20,7 +20,7 @@ std::string ReplaceByte(std::string bytes, size_t offset, uint64_t byte) {
 
 std::string EncodeSampleIndex() {
   GroupIndex index;
-  index.extents = {{CollectionId{5}, Ordering::kByField, 2}};
+  index.extents = {{CollectionId{5}, KeySpaceId::kByField, 2}};
   index.group->AddBlock("", 4000, {3, -1, 4});
   index.group->AddBlock("separator", 100, {-2, -2, 0});
   return EncodeGroupIndex(index);
@@ -58,13 +58,13 @@ TEST(BlockTest, VerifiedBlockHasOnlyEntriesWithinItsBytes) {
   builder.Add({std::string(300, 'b'), "", -1});
   builder.Add({"cccc", "", 0});
   const std::string valid(builder.Finish(0));
-  EXPECT_TRUE(Block::Verify(valid, 0, Ordering::kByField));
-  EXPECT_FALSE(Block::Verify(valid, 1, Ordering::kByField));
+  EXPECT_TRUE(Block::Verify(valid, 0, KeySpaceId::kByField));
+  EXPECT_FALSE(Block::Verify(valid, 1, KeySpaceId::kByField));
   for (size_t offset = 0; offset < valid.size(); ++offset) {
-    EXPECT_FALSE(Block::Verify(valid.substr(0, offset), 0, Ordering::kByField));
+    EXPECT_FALSE(Block::Verify(valid.substr(0, offset), 0, KeySpaceId::kByField));
     for (const uint64_t byte : {0, 1, 70, 128, 254, 255}) {
       const std::string bytes = ReplaceByte(valid, offset, byte);
-      if (!Block::Verify(bytes, 0, Ordering::kByField)) continue;
+      if (!Block::Verify(bytes, 0, KeySpaceId::kByField)) continue;
       const Block block(bytes);
       for (size_t index = 0; index < block.count(); ++index) {
         const Entry entry = block.GetEntry(index);
@@ -88,7 +88,7 @@ TEST(BlockTest, CopiedEntriesKeepTheirContentAndFillTheBlock) {
   EXPECT_FALSE(builder.HasCapacityFor(source.GetEntry(10 + copied_count)));
   const std::string_view bytes = builder.Finish(0);
   ASSERT_LE(bytes.size(), kTargetBlockBytes);
-  ASSERT_TRUE(Block::Verify(bytes, 0, Ordering::kByField));
+  ASSERT_TRUE(Block::Verify(bytes, 0, KeySpaceId::kByField));
   const Block copy(bytes);
   ASSERT_EQ(copy.count(), 1 + copied_count);
   const auto get_parts = [](const Entry& entry) {
@@ -100,7 +100,7 @@ TEST(BlockTest, CopiedEntriesKeepTheirContentAndFillTheBlock) {
 }
 
 TEST(GroupIndexTest, RejectsAnotherVersion) {
-  const Result<GroupIndex> index = DecodeGroupIndex(ReplaceByte(EncodeSampleIndex(), 0, 2));
+  const Result<GroupIndex> index = DecodeGroupIndex(ReplaceByte(EncodeSampleIndex(), 0, 3));
   ASSERT_FALSE(index);
   EXPECT_EQ(index.error().code, ErrorCode::kUnsupportedVersion);
 }

@@ -43,7 +43,7 @@ class IntactRepairSource : public DisconnectedRepairSource {
   Task<Result<MemberCandidates>> FetchCandidates(MemberInterval interval) override {
     MemberCandidates page{.interval = std::move(interval)};
     for (double score = 0; const std::string& member : members_) {
-      if (page.interval.is_by_score) {
+      if (page.interval.space_id == KeySpaceId::kByScore) {
         page.AddVersion(std::string(range::ScoreKey(score, member).view()), "");
       } else {
         page.AddVersion(std::string(range::FieldKey(member).view()),
