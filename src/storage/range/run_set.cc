@@ -10,6 +10,8 @@ namespace {
 // The merge_id of a run that is idle, but must not be merged before it is repaired.
 constexpr uint64_t kAwaitingRepair = UINT64_MAX;
 constexpr Duration kDiskSpaceTimeout = 5min;
+// A step that has not fit for this long is planned again, because its size follows the free space.
+constexpr Duration kStepPlanTimeout = 2s;
 // A step also rewrites the section that it cuts in each run, so it takes more than its size.
 constexpr uint64_t kSpaceToStepRatio = 6;
 // The files that a merge has consumed only in part may take this fraction of its space.
@@ -233,9 +235,12 @@ Task<Status> RunSet::WaitForRepairRequest(uint64_t merge_id) {
 }
 
 Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
+  MonotonicTime space_deadline = kNoDeadline;
   for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
     if (IsMergeDeferred(merge_id)) co_await WaitWhileDeferred(merge_id);
-    Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor);
+    space_deadline = std::min(space_deadline, context_.runtime.Now() + kDiskSpaceTimeout);
+    Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor, space_deadline);
+    if (next_cursor || context_.runtime.Now() >= space_deadline) space_deadline = kNoDeadline;
     if (next_cursor) {
       cursor = std::move(*next_cursor);
     } else if (next_cursor.error().code == ErrorCode::kNoSpace) {
@@ -291,8 +296,8 @@ void RunSet::SetDeferredBytes(uint64_t merge_id, uint64_t byte_count) {
   for (DataFile* file : files) file->set_deferred_bytes(byte_count / files.size());
 }
 
-Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor) {
-  const MonotonicTime deadline = context_.runtime.Now() + kDiskSpaceTimeout;
+Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor,
+                                               MonotonicTime deadline) {
   uint64_t space_bytes = co_await WaitForDiskSpace(merge_id, context_.segment_size_bytes, deadline);
   LimitMergeInputs(merge_id, space_bytes);
   if (space_bytes >= SumInputBytes(merge_id)) space_bytes = UINT64_MAX;
@@ -306,7 +311,12 @@ Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cu
       co_await MergeStep::Plan(context_, inputs, std::move(cursor),
                                FindInputs(merge_id).front().dead_collection_bytes, step_bytes);
   if (!step) co_return RunPosition::GetEnd();
-  co_await WaitForDiskSpace(merge_id, step->input_bytes(), deadline);
+  const MonotonicTime plan_deadline = context_.runtime.Now() + kStepPlanTimeout;
+  co_await WaitForDiskSpace(merge_id, step->input_bytes(), std::min(deadline, plan_deadline));
+  if (plan_deadline < deadline && context_.runtime.Now() >= plan_deadline) {
+    co_return MakeError(ErrorCode::kNoSpace, "no space for a step of {} bytes",
+                        step->input_bytes());
+  }
   const RewriteReservation reservation(context_,
                                        std::min(step->input_bytes(), SumInputBytes(merge_id)));
 

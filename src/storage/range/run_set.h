@@ -78,7 +78,8 @@ class RunSet {
   // Divides `byte_count` among the leased files of the merge's inputs.
   void SetDeferredBytes(uint64_t merge_id, uint64_t byte_count);
   // Writes and installs one step. Returns where the next one starts.
-  Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor);
+  Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor,
+                                         MonotonicTime deadline);
   // Removes inputs from the merge, down to two, until it can finish within `space_bytes`.
   void LimitMergeInputs(uint64_t merge_id, uint64_t space_bytes);
   // Waits until the merge may write `min_bytes` or all of its inputs. Returns what it may write.
