@@ -71,6 +71,7 @@ SCRIPTS = [
 return {KEYS, ARGV, 3.99, -3.99, true, false, 'a\0b', {}, {ok = 'x'}, {err = 'E x'}, nil, 1}
 return {{double = 1.5}, {map = {a = 1}}, {set = {a = true}}, function() end}
 return {redis.status_reply('A B'), redis.error_reply('E x'), redis.error_reply('x')}
+return {redis.REDIS_VERSION, redis.REDIS_VERSION_NUM}
 return {server.sha1hex(''), redis.LOG_WARNING, redis.log(redis.LOG_DEBUG, 'x')}
 return {redis.call('set', KEYS[1], 0.1), redis.call('get', KEYS[1]), redis.call('get', KEYS[2])}
 redis.call('set', KEYS[1], 1700000000000123) return redis.call('get', KEYS[1])
@@ -82,7 +83,7 @@ redis.setresp(3) return {true, false, redis.call('zincrby', '{a}z', 1.5, 'm')}
 redis.call('hset', '{a}h', 'f', 'v') redis.setresp(3) return redis.call('hgetall', '{a}h')
 redis.call('sadd', '{a}s', 'm') redis.setresp(3) return redis.call('smembers', '{a}s')
 redis.setresp(3) return type(redis.call('get', '{a}absent'))
-return redis.call('unknown')
+return {select(2, pcall(redis.call, 'unknown')):match('^[^:]*')}
 return redis.call('get')
 return redis.call('get', {})
 return redis.call()

@@ -39,11 +39,22 @@ uint32_t GetImpliedCategories(uint32_t flags) {
   return categories;
 }
 
+Status CheckFeatureIsSupported(std::string_view name) {
+  const std::optional<std::string_view> feature = FindUnsupportedFeature(name);
+  if (!feature) return {};
+  return MakeError(ErrorCode::kNotFound, "ERR command '{}' is not supported: pinkv has no {}", name,
+                   *feature);
+}
+
+std::unexpected<Error> MakeUnknownSubcommandError(const Command& parent, std::string_view name) {
+  name = name.substr(0, kMaxQuotedBytes);
+  RETURN_IF_ERROR(CheckFeatureIsSupported(fmt::format("{}|{}", parent.name, name)));
+  return MakeError(ErrorCode::kNotFound, "ERR unknown subcommand '{}'. Try {} HELP.", name,
+                   boost::to_upper_copy(std::string(parent.name)));
+}
+
 std::unexpected<Error> MakeUnknownCommandError(Arguments arguments) {
-  if (const auto feature = FindUnsupportedFeature(arguments[0])) {
-    return MakeError(ErrorCode::kNotFound, "ERR command '{}' is not supported: pinkv has no {}",
-                     arguments[0], *feature);
-  }
+  RETURN_IF_ERROR(CheckFeatureIsSupported(arguments[0]));
   std::string quoted;
   for (const std::string_view argument : arguments.subspan(1)) {
     if (quoted.size() >= kMaxQuotedBytes) break;
@@ -116,11 +127,7 @@ Result<const Command*> CommandTable::Resolve(Arguments arguments) const {
   const Command* command = &entry->command;
   if (!entry->subcommands.empty() && arguments.size() > 1) {
     command = FindSubcommand(*entry, arguments[1]);
-    if (command == nullptr) {
-      return MakeError(ErrorCode::kNotFound, "ERR unknown subcommand '{}'. Try {} HELP.",
-                       arguments[1].substr(0, kMaxQuotedBytes),
-                       boost::to_upper_copy(std::string(entry->command.name)));
-    }
+    if (command == nullptr) return MakeUnknownSubcommandError(entry->command, arguments[1]);
   }
   const int64_t count = std::ssize(arguments);
   if (command->arity > 0 ? count != command->arity : count < -command->arity) [[unlikely]] {

@@ -34,6 +34,20 @@ constexpr Feature kFeatures[] = {
     {"server-side sorting", "sort sort_ro"},
     {"databases other than 0", "move swapdb"},
     {"per-key migration", "migrate"},
+    {"functions", "fcall fcall_ro function"},
+    {"modules", "module"},
+    {"command tracing", "monitor"},
+    {"client-side caching", "client|caching client|getredir client|tracking client|trackinginfo"},
+    {"configuration commands; edit the node's file and reload it",
+     "config|resetstat config|rewrite config|set"},
+    {"snapshots; use `pinkv backup`", "bgrewriteaof bgsave lastsave save"},
+    {"Redis replication", "failover psync replconf replicaof slaveof sync"},
+    {"configurable users",
+     "acl|deluser acl|getuser acl|list acl|load acl|save acl|setuser acl|users"},
+    {"topology commands; use the `pinkv` program",
+     "cluster|addslots cluster|addslotsrange cluster|delslots cluster|delslotsrange "
+     "cluster|failover cluster|forget cluster|meet cluster|replicate cluster|reset "
+     "cluster|setslot"},
 };
 
 }  // namespace

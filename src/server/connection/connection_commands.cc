@@ -3,6 +3,7 @@
 
 #include "server/commands/handler_support.h"
 #include "server/connection/client_session.h"
+#include "server/resp/redis_version.h"
 
 namespace pinkv {
 namespace {

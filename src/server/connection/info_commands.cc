@@ -5,6 +5,7 @@
 #include "server/commands/arguments.h"
 #include "server/connection/client_session.h"
 #include "server/connection/replication_commands.h"
+#include "server/resp/redis_version.h"
 
 namespace pinkv {
 namespace {

@@ -13,8 +13,6 @@
 
 namespace pinkv {
 
-// The Redis version reported to clients, which select features by it. Valkey reports the same.
-inline constexpr std::string_view kCompatibleRedisVersion = "7.2.4";
 // The flags of a command that is answered in every role of the copy.
 inline constexpr uint32_t kAnyRoleFlags = CommandFlag::kLoading | CommandFlag::kStale;
 

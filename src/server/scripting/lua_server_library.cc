@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "server/resp/numbers.h"
+#include "server/resp/redis_version.h"
 #include "server/scripting/lua_libraries.h"
 #include "server/scripting/script_cache.h"
 
@@ -164,6 +165,10 @@ void OpenServerLibrary(lua_State* state) {
     lua_pushinteger(state, level++);
     lua_setfield(state, -2, name);
   }
+  PushString(state, kCompatibleRedisVersion);
+  lua_setfield(state, -2, "REDIS_VERSION");
+  lua_pushinteger(state, kCompatibleRedisVersionNumber);
+  lua_setfield(state, -2, "REDIS_VERSION_NUM");
   lua_pop(state, 1);
 }
 

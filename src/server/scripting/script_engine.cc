@@ -139,9 +139,13 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
                                                 absl::FunctionRef<Status()> check_abort) {
   const Result<const Command*> resolved = commands_.Resolve(arguments);
   if (!resolved) {
-    co_return MakeUserError(resolved.error().code == ErrorCode::kNotFound
-                                ? "ERR Unknown command called from script"
-                                : "ERR Wrong number of args calling command from script");
+    if (resolved.error().code != ErrorCode::kNotFound) {
+      co_return MakeUserError("ERR Wrong number of args calling command from script");
+    }
+    // Valkey's text, followed by the reply that a client would get, without its error code.
+    const std::string_view cause = resolved.error().message;
+    co_return MakeUserError(fmt::format("ERR Unknown command called from script: {}",
+                                        cause.substr(cause.find(' ') + 1)));
   }
   const Command& command = **resolved;
   if (command.handler == nullptr) {
