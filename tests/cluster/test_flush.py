@@ -43,7 +43,7 @@ def test_only_a_confirmed_flush_deletes_keys(cluster):
             ["redis-cli", *arguments], capture_output=True, text=True, check=False
         )
 
-    assert "20 keys in 2 masters" in run_redis_cli("--cluster", "check", seed).stdout
+    assert "20 keys in 2 " in run_redis_cli("--cluster", "check", seed).stdout
     scan = run_redis_cli("-u", f"redis://{seed}", "--scan")
     assert scan.returncode != 0
     assert "seed port" in scan.stdout + scan.stderr

@@ -204,6 +204,7 @@ def test_bad_password_file_keeps_the_old_password(start_cluster, tmp_path, monke
 
         path.write_text("replacement\r\n")
         wait_until(lambda: not list_conditions(cluster, "reload_failed"), "the file is accepted")
+    with Connection(cluster.get_seeds()[0]) as connection:
         assert connection.execute_command("AUTH", "replacement") == "OK"
 
 
