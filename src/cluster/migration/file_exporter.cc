@@ -10,7 +10,7 @@ namespace {
 // The source's primary sends the rest without pacing it.
 constexpr uint64_t kMaxAcceptableLagBytes = 32 * kMiB;
 
-Task<Status> WaitForApply(Store& store) {
+Task<Status> WaitForApply(ReplicatedLog& store) {
   const LogAddress applied = store.applied().address;
   while (store.applied().address == applied) co_await store.progress().Wait();
   co_return {};
@@ -43,7 +43,7 @@ Task<> FileExporter::Answer(UpdateLeaseRequest request, PeerConnection& connecti
 
 Task<Result<TailMessage>> FileExporter::SendAppliedRecords(CatchUpRequest request,
                                                            PeerConnection& connection) {
-  Store& store = context_.store;
+  ReplicatedLog& store = context_.store;
   TailSender sender(store, connection, std::move(request.slots), request.from);
   // The source's primary may have truncated the log that a replaced copy has not applied yet.
   const LogAddress committed = store.commit_address();

@@ -21,7 +21,7 @@ RoutePublisher::RoutePublisher(OwnershipLog& log)
 }
 
 Task<> RoutePublisher::PublishRoutes() {
-  Store& store = context_.store;
+  StoreView& store = context_.store;
   while (true) {
     const auto view = context_.cluster.view();
     const auto published = view->routes.find(context_.shard);

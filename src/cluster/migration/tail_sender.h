@@ -4,14 +4,14 @@
 #include <functional>
 
 #include "cluster/migration/messages.h"
-#include "storage/store/store.h"
+#include "storage/store/replicated_log.h"
 
 namespace pinkv {
 
 // Cancelling a method loses nothing: the next call continues at sent_address().
 class TailSender {
  public:
-  TailSender(Store& store, PeerConnection& connection, SlotSet slots, LogAddress from)
+  TailSender(ReplicatedLog& store, PeerConnection& connection, SlotSet slots, LogAddress from)
       : store_(store), connection_(connection), slots_(std::move(slots)), sent_address_(from) {}
 
   LogAddress sent_address() const { return sent_address_; }
@@ -28,7 +28,7 @@ class TailSender {
   Task<Status> SendRecords(LogAddress end, bool includes_uncommitted,
                            std::function<Status()> check_log);
 
-  Store& store_;
+  ReplicatedLog& store_;
   PeerConnection& connection_;
   SlotSet slots_;
   LogAddress sent_address_;

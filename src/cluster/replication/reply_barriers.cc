@@ -13,7 +13,7 @@ struct ReplyBarriers::BarrierWaiter : Waiter {
   MonotonicTime deadline;
 };
 
-ReplyBarriers::ReplyBarriers(Executor& executor, Store& store)
+ReplyBarriers::ReplyBarriers(Executor& executor, StoreView& store)
     : executor_(executor), store_(store), timer_changed_(executor), scope_(executor) {
   scope_.Spawn(ExpireWaiters());
   scope_.Spawn(WatchAppliedAddress());

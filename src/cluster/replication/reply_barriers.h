@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/latency_histogram.h"
-#include "storage/store/store.h"
+#include "storage/store/store_view.h"
 
 namespace pinkv {
 
@@ -31,7 +31,7 @@ enum class BarrierState {
 
 class ReplyBarriers {
  public:
-  ReplyBarriers(Executor& executor, Store& store);
+  ReplyBarriers(Executor& executor, StoreView& store);
 
   // The copy leads `epoch` from BeginEpoch to EndEpoch. Rounds start at 1 in each epoch.
   void BeginEpoch(Epoch epoch);
@@ -55,7 +55,7 @@ class ReplyBarriers {
   void WakeResolvedWaiters();
 
   Executor& executor_;
-  Store& store_;
+  StoreView& store_;
   Epoch epoch_;
   bool is_leading_ = false;
   uint64_t confirmed_round_ = 0;

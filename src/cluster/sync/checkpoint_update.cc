@@ -26,7 +26,7 @@ uint64_t ComputeMaxUpdateBytes(uint64_t log_bytes, double bytes_per_second) {
   return static_cast<uint64_t>(ratio * static_cast<double>(log_bytes));
 }
 
-uint64_t CountBacklogBytes(const Store& store, const Checkpoint& checkpoint) {
+uint64_t CountBacklogBytes(const StoreView& store, const Checkpoint& checkpoint) {
   return store.commit_address() - std::min(store.commit_address(), checkpoint.cut_address);
 }
 

@@ -33,14 +33,13 @@ class InlineCollection {
   size_t CountBelow(const CollectionMember& bound) const { return FindLowerBound(bound).rank; }
   // Calls `visit(member)` in order until it returns false.
   void Scan(auto visit) const {
-    const bool has_prefixes = has_expiry_prefixes();
-    for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
-      CollectionMember member = ReadMember(type_, reader);
-      if (has_prefixes) [[unlikely]] {
+    if (has_expiry_prefixes()) [[unlikely]] {
+      return ScanEncodedMembers([&](CollectionMember member) {
         SplitExpiryPrefix(member);
-      }
-      if (!visit(member)) return;
+        return visit(member);
+      });
     }
+    ScanEncodedMembers(visit);
   }
   // For the KeyInfo that is stored with encoded().
   FieldDeadlines ComputeFieldDeadlines() const;
@@ -69,6 +68,11 @@ class InlineCollection {
     ByteReader reader(member.value);
     member.expiry = static_cast<UnixMillis>(reader.ReadVarint());
     member.value = reader.remaining();
+  }
+  void ScanEncodedMembers(auto&& visit) const {
+    for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
+      if (!visit(ReadMember(type_, reader))) return;
+    }
   }
   // Changes the encoding to kExpiryVersion. Returns false, without an effect, if it does not fit.
   bool AddExpiryPrefixes();

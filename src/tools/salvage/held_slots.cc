@@ -17,7 +17,7 @@ Result<SlotSet> HeldSlotTracker::GetHeldSlots() const {
   return owned_slots_ | state.GetHandedOffSlots();
 }
 
-Task<Result<SlotSet>> FindHeldSlots(Store& store) {
+Task<Result<SlotSet>> FindHeldSlots(ReplicatedLog& store) {
   HeldSlotTracker tracker(store.owned_slots(), store.migration_state());
   for (LogAddress address = store.applied().address; address < store.log().end().address;) {
     CO_ASSIGN_OR_RETURN(const Buffer batches, co_await store.ReadBatches(address, kMiB));

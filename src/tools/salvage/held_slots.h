@@ -4,7 +4,7 @@
 #include <string>
 
 #include "storage/log/batch.h"
-#include "storage/store/store.h"
+#include "storage/store/replicated_log.h"
 
 namespace pinkv {
 
@@ -24,6 +24,6 @@ class HeldSlotTracker {
 };
 
 // Includes the batches that `store` has not applied, as after a restart without a primary.
-Task<Result<SlotSet>> FindHeldSlots(Store& store);
+Task<Result<SlotSet>> FindHeldSlots(ReplicatedLog& store);
 
 }  // namespace pinkv
