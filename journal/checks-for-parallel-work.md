@@ -67,6 +67,11 @@ ran with six seeds, and five of about 600 depended on theirs.
 All but the second then passed 40 of 40 seeds. The historical seeds in `seeds.txt` no longer did
 what they once had, so a range of the same size replaced them.
 
+Two rarer cases appeared as other changes shifted the timing. `RestartsOfFullNodesWithManyCopies...`
+took the redirect of a handover for a refused deletion, and now follows one redirect.
+`ReturningReplicaCatchesUp...` saw 46 ms against its limit of 40 in 1 of 40 seeds. That is the pacing
+of the catch-up, not the test, so the limit stays.
+
 ## Known-bug cases
 
 A case now fails unless it shows its bug. Two did not in two runs each. That of bug 173 now limits

@@ -265,7 +265,10 @@ TEST(DiskReserveScenario, RestartsOfFullNodesWithManyCopiesLeaveSpaceForDeletion
     }
   }
   for (size_t batch = 0; batch < batch_count; ++batch) {
-    ASSERT_EQ(call_with_keys("DEL", batch), "83");
+    std::string reply = call_with_keys("DEL", batch);
+    // A primary hands over once another copy has freed space, and redirects what it has not run.
+    if (reply.contains("MOVED")) reply = call_with_keys("DEL", batch);
+    ASSERT_EQ(reply, "83");
   }
   scenario.ExpectWritesToResume();
   scenario.RestoreDisksAndCheck();
