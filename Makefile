@@ -27,10 +27,13 @@ NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json
 CONDA := build/conda
 CONDA_PACKAGES := python=3.11 redis-py=7 ruff=0.16 valkey-server=9.1
 REDIS_8_SERVER := build/redis/bin/redis-server
+# The commit of the last release.
+PREVIOUS_RELEASE := 29e7a7d
+PREVIOUS_BUILD ?= build/$(PREVIOUS_RELEASE)/build/release
 
 .PHONY: all configure demo package check test unit-test cluster-test compatibility-test race-test \
   fuzz known-bug-test soak soak-seeds soak-scenarios soak-mutations soak-fuzz lint lint-sources \
-  format clean
+  upgrade-test format clean
 .NOTPARALLEL:
 
 all: configure
@@ -94,7 +97,12 @@ fuzz:
 	ctest --test-dir build/fuzz -R '^Fuzz' --parallel $(JOBS) --output-on-failure --no-tests=error
 
 # Before a release. With --keep-going, a part that fails does not stop the others.
-soak: soak-seeds soak-scenarios soak-mutations soak-fuzz
+soak: upgrade-test soak-seeds soak-scenarios soak-mutations soak-fuzz
+
+upgrade-test: all $(PREVIOUS_BUILD)/pinkv
+	tools/install-packages test
+	$(PYTHON) -m pytest tests/cluster/faults/test_upgrade.py --build-dir=build/$(PRESET) \
+	  --previous-build-dir=$(PREVIOUS_BUILD) --numprocesses=3 $(PYTEST_FLAGS)
 
 soak-seeds: configure
 	cmake --build build/$(PRESET) --target pinkv-simulator
@@ -145,6 +153,11 @@ $(CONDA)/installed:
 	rm -rf $(CONDA)
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$(CONDA)" -c conda-forge $(CONDA_PACKAGES)
 	touch $@
+
+build/%/build/release/pinkv:
+	mkdir -p build/$*
+	git archive $* | tar -x -C build/$*
+	$(MAKE) -C build/$* all PRESET=release
 
 $(REDIS_8_SERVER):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build/redis" -c conda-forge redis-server=8.8
