@@ -27,13 +27,23 @@ TEST_F(LongCommandTest, ReplicaRedirectsOnlyTheReadThatBlocksItsLog) {
 }
 
 TEST_F(LongCommandTest, FlushRestartsARunningCommand) {
-  for (const Endpoint& endpoint : {GetPrimary(), Endpoint{"n1", 7000}}) {
+  const auto fetch_layout = [&]() -> Task<Result<ClusterLayout>> {
+    CO_ASSIGN_OR_RETURN(const std::string reply,
+                        co_await CallAdminCommand(machine_, {"n1", 7000}, {"layout"}, 1s));
+    co_return Decode<ClusterLayout>(reply);
+  };
+  const ClusterAccess access{.runtime = machine_, .fetch_layout = fetch_layout};
+  for (const bool flushes_cluster : {false, true}) {
     TestClient writer = Connect(GetPrimary());
     ASSERT_EQ(writer.Call("SET b 1"), "OK");
     writer.Send("EVAL local\tn=redis.call('INCR','b')repeat\tuntil\tn==1\treturn(n) 1 b");
     simulation_.RunFor(20ms);
     const MonotonicTime start_time = machine_.Now();
-    EXPECT_EQ(Connect(endpoint).Call("FLUSHALL"), "OK");
+    if (flushes_cluster) {
+      EXPECT_TRUE(simulation_.RunTask(machine_, FlushCluster(access)));
+    } else {
+      EXPECT_EQ(Connect(GetPrimary()).Call("FLUSHALL"), "OK");
+    }
     EXPECT_LT(machine_.Now() - start_time, 150ms);
     EXPECT_EQ(writer.Receive(), "1");
     EXPECT_EQ(writer.Call("GET b"), "1");
