@@ -1,4 +1,6 @@
 // A long command does not delay the requests for other keys.
+#include "node/admin/admin_client.h"
+#include "tools/backup/cluster_flush.h"
 #include "unit/node/client_fixture.h"
 
 namespace pinkv {
