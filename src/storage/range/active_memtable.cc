@@ -17,45 +17,47 @@ ByteReader OpenLastElement(std::string_view elements) {
       elements.substr(elements.size() - GetLastElementSize(elements) + sizeof(ElementSize)));
 }
 
+// Calls `visit` with the next record of `reader`, which ActiveMemtable::Enqueue has encoded.
+template <typename Visitor>
+auto VisitRecord(ByteReader& reader, Visitor visit) {
+  const Record record = ReadRecord(reader);
+  if (const auto* field = std::get_if<FieldRecord>(&record)) return visit(*field);
+  if (const auto* score = std::get_if<ScoreRecord>(&record)) return visit(*score);
+  return visit(std::get<MemberRecord>(record));
+}
+
 bool HasMemberOfLastElement(const Memtable& memtable, std::string_view elements) {
   ByteReader reader = OpenLastElement(elements);
-  const Record record = ReadRecord(reader);
-  if (const auto* field = std::get_if<FieldRecord>(&record)) {
-    return memtable.FindMember({field->slot, field->collection}, field->field).has_value();
-  }
-  const auto& score = std::get<ScoreRecord>(record);
-  return memtable.FindMember({score.slot, score.collection}, score.member).has_value();
+  return VisitRecord(reader,
+                     [&](const auto& record) { return memtable.FindEntry(record).has_value(); });
 }
 
 // Reverts the last element of `elements` and returns its size.
 size_t UndoLastElement(std::string_view elements, Memtable& memtable) {
   ByteReader reader = OpenLastElement(elements);
-  const Record record = ReadRecord(reader);
-  if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
-    std::optional<std::string_view> replaced_value;
-    DecodeValue(reader, replaced_value);
-    memtable.UndoWrite(*field_record, replaced_value);
-  } else {
-    memtable.UndoWrite(std::get<ScoreRecord>(record));
-  }
+  VisitRecord(reader, [&]<typename T>(const T& record) {
+    if constexpr (std::is_same_v<T, ScoreRecord>) {
+      memtable.UndoWrite(record);
+    } else {
+      std::optional<std::string_view> replaced_value;
+      DecodeValue(reader, replaced_value);
+      memtable.UndoWrite(record, replaced_value);
+    }
+  });
   return GetLastElementSize(elements);
 }
 
 void RestageElements(std::string_view elements, ActiveMemtable& memtable) {
   for (; !elements.empty(); elements.remove_prefix(LoadFixed<ElementSize>(elements.begin()))) {
     ByteReader reader(elements.substr(sizeof(ElementSize)));
-    const Record record = ReadRecord(reader);
-    if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
-      memtable.Stage(*field_record);
-    } else {
-      memtable.Stage(std::get<ScoreRecord>(record));
-    }
+    VisitRecord(reader, [&](const auto& record) { memtable.Stage(record); });
   }
 }
 
 }  // namespace
 
-void ActiveMemtable::Stage(const FieldRecord& record) {
+template <typename RecordType>
+void ActiveMemtable::StageValue(const RecordType& record) {
   Memtable& memtable = GetOrCreateMemtable();
   std::optional<std::string_view> replaced_value = memtable.FindReplacedValue(record);
   // The record that wrote that value may move to `memtable` before this one is reverted.
@@ -65,6 +67,10 @@ void ActiveMemtable::Stage(const FieldRecord& record) {
   Enqueue({record.slot, record.collection}, record, replaced_value);
   memtable.Write(record);
 }
+
+void ActiveMemtable::Stage(const FieldRecord& record) { StageValue(record); }
+
+void ActiveMemtable::Stage(const MemberRecord& record) { StageValue(record); }
 
 void ActiveMemtable::Stage(const ScoreRecord& record) {
   Enqueue({record.slot, record.collection}, record, std::nullopt);
@@ -149,12 +155,7 @@ void ActiveMemtable::MoveStagedRecords(size_t max_bytes) {
 size_t ActiveMemtable::MoveElement(UndoQueue& queue) {
   const std::string_view elements = queue.elements().substr(0, queue.unmoved_bytes);
   ByteReader reader = OpenLastElement(elements);
-  const Record record = ReadRecord(reader);
-  if (const auto* field_record = std::get_if<FieldRecord>(&record)) {
-    GetOrCreateMemtable().PrependWrite(*field_record);
-  } else {
-    GetOrCreateMemtable().PrependWrite(std::get<ScoreRecord>(record));
-  }
+  VisitRecord(reader, [&](const auto& record) { GetOrCreateMemtable().PrependWrite(record); });
   const size_t element_bytes = UndoLastElement(elements, *previous_memtable_);
   SubtractUnmovedBytes(queue, element_bytes);
   return element_bytes;
@@ -187,7 +188,7 @@ bool ActiveMemtable::IsRotationCheap() const {
 Memtable& ActiveMemtable::GetOrCreateMemtable() {
   if (!memtable_) memtable_ = std::make_unique<Memtable>();
   for (const KeySpaceId space_id : {KeySpaceId::kByField, KeySpaceId::kByScore}) {
-    const size_t write_count = ++writes_since_query_[std::to_underlying(space_id)];
+    const size_t write_count = ++writes_since_query_[GetQueueIndex(space_id)];
     memtable_->SetUnsortedLimit(
         space_id, std::min(write_count / kWritesPerUnsortedEntry, kMaxQueuedUpdateCount));
   }

@@ -21,6 +21,7 @@ class ActiveMemtable {
   // These have the contracts of the RangeIndex methods of the same names.
   void Stage(const FieldRecord& record);
   void Stage(const ScoreRecord& record);
+  void Stage(const MemberRecord& record);
   bool HasStagedRecords(CollectionKey collection) const { return queues_.contains(collection); }
   void Unstage(CollectionKey collection, size_t record_count);
   void DiscardStagedRecords();
@@ -35,10 +36,9 @@ class ActiveMemtable {
     return true;
   }
 
-  // Makes the following writes sort `ordering` eagerly. See journal/memtable-sorting.md.
-  void RecordOrderedQuery(KeySpaceId space_id) {
-    writes_since_query_[std::to_underlying(space_id)] = 0;
-  }
+  // Makes the following writes sort the key spaces like `space_id` eagerly. See
+  // journal/memtable-sorting.md.
+  void RecordOrderedQuery(KeySpaceId space_id) { writes_since_query_[GetQueueIndex(space_id)] = 0; }
 
   // Calls `visit` while the memtable holds only the committed records of `collection`.
   void VisitCommitted(CollectionKey collection, absl::FunctionRef<void()> visit);
@@ -81,6 +81,8 @@ class ActiveMemtable {
   };
 
   Memtable& GetOrCreateMemtable();
+  template <typename RecordType>
+  void StageValue(const RecordType& record);
   void Enqueue(CollectionKey collection, const Record& record,
                std::optional<std::string_view> replaced_value);
   // Returns false if the collection has no staged record.
@@ -101,7 +103,7 @@ class ActiveMemtable {
   size_t staged_bytes_ = 0;
   size_t committed_count_ = 0;
   std::array<size_t, 2> writes_since_query_{kInitialWriteCount,
-                                            kInitialWriteCount};  // By KeySpaceId.
+                                            kInitialWriteCount};  // By GetQueueIndex.
 };
 
 }  // namespace pinkv::range

@@ -90,7 +90,7 @@ class Block {
     const int weight = GetDirectoryEntry(index).weight_sum - SumWeightsBefore(index);
     if (version_ == RunVersion::kVersion1) return {key, {key.end(), end}, weight};
     const char* value = key.end();
-    const bool marks_absence = *value == kAbsenceKind;
+    const bool marks_absence = static_cast<uint8_t>(*value) % kKindCount == kAbsenceKind;
     while ((*value++ & 0x80) != 0) {
     }
     return {key, {value, end - sizeof(uint32_t)}, weight, marks_absence};

@@ -7,11 +7,13 @@
 
 #include "base/checksum.h"
 #include "base/identifiers.h"
+#include "storage/log/key_space_id.h"
 
 namespace pinkv::range {
 
-inline uint64_t ComputeFilterHash(CollectionId collection, std::string_view key) {
-  return ComputeChecksum(key, collection.value);
+inline uint64_t ComputeFilterHash(CollectionId collection, std::string_view key,
+                                  KeySpaceId space_id = KeySpaceId::kByField) {
+  return ComputeChecksum(key, collection.value + std::to_underlying(space_id));
 }
 
 // 10 bits per hash give about 1% false positives, and 24 give about 0.01%.

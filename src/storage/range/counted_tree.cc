@@ -103,7 +103,7 @@ uint32_t CountedTree::QueueUpdate(uint32_t space, std::string_view key, int weig
 
 bool CountedTree::ReplaceQueuedKey(uint32_t number, uint32_t space, std::string_view old_key,
                                    std::string_view new_key) {
-  const UpdateQueue& queue = queues_[std::to_underlying(KeySpaceId::kByScore)];
+  const UpdateQueue& queue = queues_[GetQueueIndex(KeySpaceId::kByScore)];
   const auto index = static_cast<uint32_t>(number - (queue.added_count - queue.updates.size()));
   if (index >= queue.updates.size()) return false;
   const QueuedUpdate& update = queue.updates[index];
@@ -138,7 +138,7 @@ Payload* CountedTree::UpdateIndexed(uint32_t space, std::string_view key, int we
 }
 
 uint32_t CountedTree::Enqueue(KeySpaceId space_id, const QueuedUpdate& update) {
-  UpdateQueue& queue = queues_[std::to_underlying(space_id)];
+  UpdateQueue& queue = queues_[GetQueueIndex(space_id)];
   queue.updates.push_back(update);
   queue.payload_bytes += update.payload->GetSize();
   const auto number = static_cast<uint32_t>(queue.added_count++);
@@ -150,7 +150,7 @@ uint32_t CountedTree::Enqueue(KeySpaceId space_id, const QueuedUpdate& update) {
 }
 
 void CountedTree::CompleteUpdates(KeySpaceId space_id, size_t max_count) {
-  UpdateQueue& queue = queues_[std::to_underlying(space_id)];
+  UpdateQueue& queue = queues_[GetQueueIndex(space_id)];
   for (size_t count = 0; count < max_count && !queue.updates.empty(); count += kMaxBatchKeyCount) {
     CompleteBatch(queue);
   }

@@ -1,7 +1,8 @@
 // A B+-tree of weighted entries with prefix sums, ordered by (space index, key).
 //
 // Updates are queued and then descend together, so that their cache misses overlap. There is one
-// queue per KeySpaceId. Every query except Find requires that the queue of its space is empty.
+// queue for the key spaces with values, and one for the others. Every query except Find requires
+// that the queue of its space is empty.
 //
 // Invariants:
 //   - An inner node stores the total weight of each child.
@@ -64,10 +65,10 @@ class CountedTree {
                          const std::optional<std::string_view>& value);
   // A queue of `update_count` updates stops growing. At most kMaxQueuedUpdateCount.
   void SetQueueLimit(KeySpaceId space_id, size_t update_count) {
-    queues_[std::to_underlying(space_id)].limit = update_count;
+    queues_[GetQueueIndex(space_id)].limit = update_count;
   }
   bool HasQueuedUpdates(KeySpaceId space_id) const {
-    return !queues_[std::to_underlying(space_id)].updates.empty();
+    return !queues_[GetQueueIndex(space_id)].updates.empty();
   }
   // Completes about `max_count` of the oldest updates.
   void CompleteUpdates(KeySpaceId space_id, size_t max_count = SIZE_MAX);

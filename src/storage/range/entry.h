@@ -43,6 +43,9 @@ struct KeySpace {
   auto operator<=>(const KeySpace&) const = default;
 };
 
+// Memtables treat all key spaces with values alike, and all without.
+constexpr size_t GetQueueIndex(KeySpaceId space_id) { return HasValues(space_id) ? 0 : 1; }
+
 struct Entry {
   bool IsRemoval() const { return weight < 0 || marks_absence; }
 

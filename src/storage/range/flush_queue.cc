@@ -94,9 +94,11 @@ Task<Result<RunRef>> FlushQueue::WriteRun(Memtable& memtable, SlotSet dropped_sl
                    memtable.GetMemoryBytes() / kMemoryBytesPerDiskByte,
                    [=](const KeySpace&) { return last_change; });
   int64_t remaining_cost = 0;
-  for (const auto& [collection, description] : memtable.collections()) {
+  for (const auto& [even_space, pair] : memtable.space_pairs()) {
+    const auto& [collection, even_id] = even_space;
     if (dropped_slots.Contains(collection.slot)) continue;
-    for (const KeySpaceId space_id : {KeySpaceId::kByField, KeySpaceId::kByScore}) {
+    for (const KeySpaceId space_id :
+         {even_id, static_cast<KeySpaceId>(std::to_underlying(even_id) + 1)}) {
       const KeySpace space{collection, space_id};
       const MemtableSlice slice = *memtable.FindSlice(space);
       remaining_cost -= kKeySpaceCost;

@@ -1,4 +1,4 @@
-// The keys of key spaces 0 and 1. Those of the other spaces are opaque.
+// The keys of the key spaces below kFirstOpaqueKeySpace.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -62,8 +62,8 @@ class ScoreKey : public PrefixedKey<uint64_t> {
 };
 
 inline size_t GetMinKeySize(KeySpaceId space_id) {
-  if (space_id == KeySpaceId::kByField) return FieldKey::kMinSize;
-  return space_id == KeySpaceId::kByScore ? ScoreKey::kMinSize : 1;
+  if (space_id >= kFirstOpaqueKeySpace) return 1;
+  return HasValues(space_id) ? FieldKey::kMinSize : ScoreKey::kMinSize;
 }
 
 // Whether `key` begins with the hash of its field. A damaged key or a filler's does not.

@@ -7,23 +7,45 @@ namespace {
 
 int ComputeWeight(bool existed, bool exists) { return int{exists} - int{existed}; }
 
+KeySpace GetKeySpace(const MemberRecord& record) {
+  return {{record.slot, record.collection}, record.space};
+}
+
+KeySpace GetEvenSpace(const KeySpace& space) {
+  return {space.collection, static_cast<KeySpaceId>(std::to_underlying(space.space_id) / 2 * 2)};
+}
+
+// The result points into `key`, which is that of the record's field.
+MemberRecord ToMemberRecord(const FieldRecord& record, const FieldKey& key) {
+  return {record.slot, record.collection, KeySpaceId::kByField,
+          key.view(),  record.existed,    record.value};
+}
+
+// The result points into `record`.
+FieldRecord ToFieldRecord(const ScoreRecord& record) {
+  FieldRecord field{record.slot, record.collection, record.member, record.old_score.has_value(),
+                    std::nullopt};
+  if (record.new_score) field.value = ViewScoreBytes(*record.new_score);
+  return field;
+}
+
 }  // namespace
 
+void Memtable::Write(const MemberRecord& record) {
+  UpdateEntry(record, ComputeWeight(record.existed, record.value.has_value()), record.value);
+}
+
 void Memtable::Write(const FieldRecord& record) {
-  const int weight = ComputeWeight(record.existed, record.value.has_value());
-  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField), FieldKey(record.field).view(),
-                      weight, record.value);
+  Write(ToMemberRecord(record, FieldKey(record.field)));
 }
 
 void Memtable::Write(const ScoreRecord& record) {
   const int weight = ComputeWeight(record.old_score.has_value(), record.new_score.has_value());
-  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  std::optional<std::string_view> value;
-  if (record.new_score) value = ViewScoreBytes(*record.new_score);
-  Payload* field = tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField),
-                                       FieldKey(record.member).view(), weight, value);
-  const uint32_t space = collection.GetSpace(KeySpaceId::kByScore);
+  SpacePair& pair = GetOrCreatePair({{record.slot, record.collection}});
+  for (int64_t& total_weight : pair.total_weights) total_weight += weight;
+  Payload* field = tree_.UpdateIndexed(pair.first_space, FieldKey(record.member).view(), weight,
+                                       ToFieldRecord(record).value);
+  const uint32_t space = pair.first_space + 1;
   const ScoreKey new_key(record.new_score.value_or(0), record.member);
   if (record.old_score) {
     const ScoreKey old_key(*record.old_score, record.member);
@@ -45,7 +67,7 @@ bool Memtable::SortWrites(KeySpaceId space_id, size_t max_count) {
 }
 
 bool Memtable::HasUnsortedWrites(const KeySpace& space) const {
-  return tree_.HasQueuedUpdates(space.space_id) && collections_.contains(space.collection);
+  return tree_.HasQueuedUpdates(space.space_id) && space_pairs_.contains(GetEvenSpace(space));
 }
 
 Status Memtable::CheckConsistency() const {
@@ -54,37 +76,39 @@ Status Memtable::CheckConsistency() const {
                    "a member record's old state is not the member's current state");
 }
 
-std::optional<std::string_view> Memtable::FindReplacedValue(const FieldRecord& record) const {
-  if (!record.existed) return std::nullopt;
-  const std::optional<Entry> entry = FindMember({record.slot, record.collection}, record.field);
-  return entry ? std::optional(entry->value) : std::nullopt;
+std::optional<Entry> Memtable::FindEntry(const MemberRecord& record) const {
+  const auto slice = HasValues(record.space) ? FindSlice(GetKeySpace(record)) : std::nullopt;
+  return slice ? tree_.Find(slice->space, record.key) : std::nullopt;
 }
 
-std::optional<Entry> Memtable::FindMember(CollectionKey collection, std::string_view member) const {
-  const auto slice = FindSlice({collection, KeySpaceId::kByField});
-  return slice ? tree_.Find(slice->space, FieldKey(member).view()) : std::nullopt;
+std::optional<Entry> Memtable::FindEntry(const FieldRecord& record) const {
+  return FindEntry(ToMemberRecord(record, FieldKey(record.field)));
 }
 
-void Memtable::PrependWrite(const FieldRecord& record) {
-  const CollectionKey key{record.slot, record.collection};
+std::optional<Entry> Memtable::FindEntry(const ScoreRecord& record) const {
+  return FindEntry(ToFieldRecord(record));
+}
+
+void Memtable::PrependWrite(const MemberRecord& record) {
   std::optional<std::string_view> newest_value = record.value;
   std::optional<std::string> later_value;  // A copy, because UpdateIndexed overwrites the entry.
-  if (const std::optional<Entry> later_entry = FindMember(key, record.field)) {
+  if (const std::optional<Entry> later_entry = FindEntry(record)) {
     if (later_entry->weight >= 0) later_value = later_entry->value;
     newest_value = later_value;
   }
-  const int weight = ComputeWeight(record.existed, record.value.has_value());
-  tree_.UpdateIndexed(AddWeight(key, weight).GetSpace(KeySpaceId::kByField),
-                      FieldKey(record.field).view(), weight, newest_value);
+  UpdateEntry(record, ComputeWeight(record.existed, record.value.has_value()), newest_value);
+}
+
+void Memtable::PrependWrite(const FieldRecord& record) {
+  PrependWrite(ToMemberRecord(record, FieldKey(record.field)));
 }
 
 void Memtable::PrependWrite(const ScoreRecord& record) {
-  FieldRecord field{record.slot, record.collection, record.member, record.old_score.has_value(),
-                    std::nullopt};
-  if (record.new_score) field.value = ViewScoreBytes(*record.new_score);
-  PrependWrite(field);
-  const uint32_t space =
-      collections_.at({record.slot, record.collection}).GetSpace(KeySpaceId::kByScore);
+  PrependWrite(ToFieldRecord(record));
+  SpacePair& pair = GetOrCreatePair({{record.slot, record.collection}});
+  pair.total_weights[1] +=
+      ComputeWeight(record.old_score.has_value(), record.new_score.has_value());
+  const uint32_t space = pair.first_space + 1;
   // This order keeps the weight within [-1, 1] if both scores are equal.
   if (record.new_score) {
     tree_.QueueUpdate(space, ScoreKey(*record.new_score, record.member).view(), 1, std::nullopt);
@@ -94,12 +118,14 @@ void Memtable::PrependWrite(const ScoreRecord& record) {
   }
 }
 
+void Memtable::UndoWrite(const MemberRecord& record,
+                         std::optional<std::string_view> replaced_value) {
+  UpdateEntry(record, -ComputeWeight(record.existed, record.value.has_value()), replaced_value);
+}
+
 void Memtable::UndoWrite(const FieldRecord& record,
                          std::optional<std::string_view> replaced_value) {
-  const int weight = -ComputeWeight(record.existed, record.value.has_value());
-  const Collection& collection = AddWeight({record.slot, record.collection}, weight);
-  tree_.UpdateIndexed(collection.GetSpace(KeySpaceId::kByField), FieldKey(record.field).view(),
-                      weight, replaced_value);
+  UndoWrite(ToMemberRecord(record, FieldKey(record.field)), replaced_value);
 }
 
 void Memtable::UndoWrite(ScoreRecord record) {
@@ -110,27 +136,40 @@ void Memtable::UndoWrite(ScoreRecord record) {
 
 void Memtable::DropSlots(const SlotSet& slots) {
   for (const SlotRange& range : slots.ranges()) {
-    collections_.erase(collections_.lower_bound({range.first, CollectionId{0}}),
-                       collections_.upper_bound({range.last, CollectionId{UINT64_MAX}}));
+    space_pairs_.erase(space_pairs_.lower_bound({{range.first, CollectionId{0}}}),
+                       space_pairs_.upper_bound({{range.last, CollectionId{UINT64_MAX}}}));
   }
 }
 
 std::optional<MemtableSlice> Memtable::FindSlice(const KeySpace& space) const {
-  const auto found = collections_.find(space.collection);
-  if (found == collections_.end()) return std::nullopt;
-  return MemtableSlice{&tree_, found->second.GetSpace(space.space_id), found->second.total_weight};
+  const auto found = space_pairs_.find(GetEvenSpace(space));
+  if (found == space_pairs_.end()) return std::nullopt;
+  const auto index = static_cast<uint32_t>(GetQueueIndex(space.space_id));
+  return MemtableSlice{&tree_, found->second.first_space + index,
+                       found->second.total_weights[index]};
 }
 
 size_t Memtable::GetMemoryBytes() const {
-  constexpr size_t kBytesPerCollection = 48;
-  return tree_.GetMemoryBytes() + collections_.size() * kBytesPerCollection;
+  constexpr size_t kBytesPerSpacePair = 64;
+  return tree_.GetMemoryBytes() + space_pairs_.size() * kBytesPerSpacePair;
 }
 
-const Memtable::Collection& Memtable::AddWeight(CollectionKey key, int weight_delta) {
-  const auto [position, is_new] = collections_.try_emplace(key, Collection{space_count_, 0});
+Memtable::SpacePair& Memtable::GetOrCreatePair(const KeySpace& space) {
+  const auto [position, is_new] =
+      space_pairs_.try_emplace(GetEvenSpace(space), SpacePair{space_count_});
   if (is_new) space_count_ += 2;
-  position->second.total_weight += weight_delta;
   return position->second;
+}
+
+void Memtable::UpdateEntry(const MemberRecord& record, int weight,
+                           std::optional<std::string_view> value) {
+  SpacePair& pair = GetOrCreatePair(GetKeySpace(record));
+  pair.total_weights[GetQueueIndex(record.space)] += weight;
+  if (HasValues(record.space)) {
+    tree_.UpdateIndexed(pair.first_space, record.key, weight, value);
+  } else if (weight != 0) {
+    tree_.QueueUpdate(pair.first_space + 1, record.key, weight, std::nullopt);
+  }
 }
 
 }  // namespace pinkv::range

@@ -3,6 +3,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
+#include <optional>
+
 #include "base/result.h"
 #include "base/slots.h"
 #include "storage/log/record.h"
@@ -22,15 +25,13 @@ struct MemtableSlice {
 
 class Memtable {
  public:
-  struct Collection {
-    uint32_t first_space = 0;  // The tree has one space index per KeySpaceId.
-    int64_t total_weight = 0;
-
-    uint32_t GetSpace(KeySpaceId space_id) const {
-      return first_space + static_cast<uint32_t>(space_id);
-    }
+  // An even key space and the next one, so that a ScoreRecord needs one search.
+  struct SpacePair {
+    uint32_t first_space = 0;  // Its index in the tree.
+    std::array<int64_t, 2> total_weights{};
   };
 
+  void Write(const MemberRecord& record);
   void Write(const FieldRecord& record);
   void Write(const ScoreRecord& record);
   // Lookups and total weights include a write at once, and a tree's order once it is sorted. Sorts
@@ -41,15 +42,23 @@ class Memtable {
   void SetUnsortedLimit(KeySpaceId space_id, size_t entry_count) {
     tree_.SetQueueLimit(space_id, entry_count);
   }
-  // This memtable's value for the record's field, which UndoWrite needs.
-  std::optional<std::string_view> FindReplacedValue(const FieldRecord& record) const;
-  // Both revert the newest write to the record's member.
+  // This memtable's value for the record's key, which UndoWrite needs.
+  std::optional<std::string_view> FindReplacedValue(const auto& record) const {
+    const std::optional<Entry> entry = record.existed ? FindEntry(record) : std::nullopt;
+    return entry ? std::optional(entry->value) : std::nullopt;
+  }
+  // These revert the newest write to the record's member.
+  void UndoWrite(const MemberRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(const FieldRecord& record, std::optional<std::string_view> replaced_value);
   void UndoWrite(ScoreRecord record);
-  // Both add a write that precedes all of this memtable's writes to the record's member.
+  // These add a write that precedes all of this memtable's writes to the record's member.
+  void PrependWrite(const MemberRecord& record);
   void PrependWrite(const FieldRecord& record);
   void PrependWrite(const ScoreRecord& record);
-  std::optional<Entry> FindMember(CollectionKey collection, std::string_view member) const;
+  // The entry with the value of the record's member. A key space without values has none.
+  std::optional<Entry> FindEntry(const MemberRecord& record) const;
+  std::optional<Entry> FindEntry(const FieldRecord& record) const;
+  std::optional<Entry> FindEntry(const ScoreRecord& record) const;
   // Fails with kInternal once a record's old state has contradicted an earlier record. Some
   // contradictions appear only when the writes are sorted.
   Status CheckConsistency() const;
@@ -57,14 +66,16 @@ class Memtable {
   void DropSlots(const SlotSet& slots);
 
   std::optional<MemtableSlice> FindSlice(const KeySpace& space) const;
-  const absl::btree_map<CollectionKey, Collection>& collections() const { return collections_; }
+  // By the even key space.
+  const absl::btree_map<KeySpace, SpacePair>& space_pairs() const { return space_pairs_; }
   size_t GetMemoryBytes() const;
 
  private:
-  const Collection& AddWeight(CollectionKey key, int weight_delta);
+  SpacePair& GetOrCreatePair(const KeySpace& space);
+  void UpdateEntry(const MemberRecord& record, int weight, std::optional<std::string_view> value);
 
   CountedTree tree_;
-  absl::btree_map<CollectionKey, Collection> collections_;
+  absl::btree_map<KeySpace, SpacePair> space_pairs_;
   uint32_t space_count_ = 0;
 };
 

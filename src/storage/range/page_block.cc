@@ -52,7 +52,8 @@ MemberInterval PageBlock::GetInterval(SlotId slot) const {
 bool PageBlock::MayContain(std::string_view key) const {
   if (key < group->GetSeparator(block_index) || (end && key >= *end)) return false;
   return !HasValues(extent.space_id) ||
-         range::MayContain(group->filter, ComputeFilterHash(extent.collection, key));
+         range::MayContain(group->filter,
+                           ComputeFilterHash(extent.collection, key, extent.space_id));
 }
 
 bool PageBlock::MayHide(std::string_view key) const {

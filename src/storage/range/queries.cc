@@ -83,7 +83,9 @@ std::optional<Entry> FindInMemtables(const Slices& slices, std::string_view key)
 
 std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, CollectionId collection,
                                 std::string_view key) {
-  const uint64_t hash = ComputeFilterHash(collection, key);
+  if (slices.runs.empty()) return std::nullopt;
+  const uint64_t hash =
+      ComputeFilterHash(collection, key, slices.runs.front().extents.front().space_id);
   absl::InlinedVector<const Extent*, 8> extents;
   for (const RunSlice& slice : slices.runs) {
     PrefetchFilterLine(extents.emplace_back(&slice.FindExtent(key))->group->filter, hash);

@@ -9,8 +9,8 @@
 
 namespace pinkv::range {
 
-// The newest entry of `key`, which is a deletion if its weight is negative. `slices` are those of
-// the collection's KeySpaceId::kByField.
+// The newest entry of `key`, which may be a removal. `slices` are those of
+// a key space with values.
 std::optional<Entry> FindInMemtables(const Slices& slices, std::string_view key);
 std::optional<Entry> FindInRuns(const Slices& slices, BlockLoader& blocks, CollectionId collection,
                                 std::string_view key);

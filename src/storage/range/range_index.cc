@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/check.h"
 #include "storage/log/write_pressure.h"
 #include "storage/range/lost_range_loader.h"
 #include "storage/range/run_loader.h"
@@ -109,6 +110,20 @@ void RangeIndex::Stage(const ScoreRecord& record) {
   active_.Stage(record);
 }
 
+void RangeIndex::Stage(const MemberRecord& record) {
+  AcceptMemberRecord(record);
+  ++stage_count_;
+  active_.Stage(record);
+}
+
+// Like a run of version 2, the record proves that format level 5 is enabled.
+void RangeIndex::AcceptMemberRecord(const MemberRecord& record) {
+  PINKV_CHECK(record.space > KeySpaceId::kByScore &&
+                  record.key.size() >= range::GetMinKeySize(record.space),
+              "space={} key_size={}", std::to_underlying(record.space), record.key.size());
+  context_.is_format_level_5_enabled = true;
+}
+
 bool RangeIndex::HasStagedRecords(CollectionKey collection) const {
   return active_.HasStagedRecords(collection);
 }
@@ -142,6 +157,13 @@ void RangeIndex::Apply(const ScoreRecord& record) {
   changes_.RecordChange();
   scores_.ApplyRecord(record);
   if (active_.Apply(record)) edges_.Write(record);
+  RotateMemtableIfFull();
+}
+
+void RangeIndex::Apply(const MemberRecord& record) {
+  AcceptMemberRecord(record);
+  changes_.RecordChange();
+  active_.Apply(record);
   RotateMemtableIfFull();
 }
 

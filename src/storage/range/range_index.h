@@ -86,6 +86,15 @@ class RangeIndex {
 
   uint64_t CountMembers(CollectionKey collection) const;
 
+  // Any key space, by its opaque keys.
+  uint64_t CountKeys(const range::KeySpace& space) const;
+  // Requires a space with values.
+  Task<Result<std::optional<std::string>>> GetValue(range::KeySpace space, std::string_view key);
+  Task<Result<uint64_t>> CountKeysBelow(range::KeySpace space, std::string_view key);
+  // Visits keys and values in key order, starting at ascending rank `rank`.
+  Task<Status> ScanKeys(range::KeySpace space, uint64_t rank, Direction direction,
+                        FieldVisitor visit, ScanHints hints = {});
+
   // Hashes and sets. On a sorted set the value is the score, as 8 bytes for LoadFixed<double>.
   Task<Result<std::optional<std::string>>> GetField(CollectionKey collection,
                                                     std::string_view field);
@@ -110,6 +119,8 @@ class RangeIndex {
   // Uncommitted records, on the primary. A collection's records commit in staging order.
   void Stage(const FieldRecord& record);
   void Stage(const ScoreRecord& record);
+  // Requires a key space above 1, because the other records maintain the caches of those two.
+  void Stage(const MemberRecord& record);
   bool HasStagedRecords(CollectionKey collection) const;
   size_t CountStagedRecords() const { return active_.staged_count(); }
   // Rolls back the collection's newest `record_count` staged records.
@@ -123,6 +134,7 @@ class RangeIndex {
   // Committed records, in log order. If the collection has staged records, this is the oldest.
   void Apply(const FieldRecord& record);
   void Apply(const ScoreRecord& record);
+  void Apply(const MemberRecord& record);
   void DropSlots(const SlotSet& slots);
   // Adds another shard's data for `slots`, which are empty here. Reads no disk.
   void ImportSlots(const SlotSet& slots, const RangeImport& import);
@@ -180,7 +192,9 @@ class RangeIndex {
   // Repeats attempt(blocks) until it misses no block. `sorted_space` is that of an ordered query.
   template <typename T, typename Attempt>
   Task<Result<T>> RunQuery(std::optional<range::KeySpace> sorted_space, Attempt attempt);
-  // The attempts of GetField, GetScore and LoadMember.
+  // The attempts of GetValue, GetField, GetScore and LoadMember.
+  Result<std::optional<range::Entry>> FindEntry(range::BlockLoader& blocks,
+                                                const range::KeySpace& space, std::string_view key);
   Result<std::optional<range::Entry>> FindField(range::BlockLoader& blocks,
                                                 CollectionKey collection, std::string_view field);
   Result<std::optional<double>> FindScore(range::BlockLoader& blocks, CollectionKey collection,
@@ -196,6 +210,7 @@ class RangeIndex {
   Task<Status> ScanAroundLosses(range::KeySpace space, uint64_t rank, Direction direction,
                                 std::function<bool(const range::Entry&)> visit);
   range::RunRepair::Hooks CreateRepairHooks(LivenessCheck is_live);
+  void AcceptMemberRecord(const MemberRecord& record);
   // A run of version 2 proves that format level 5 is enabled, before the copy learns that from
   // etcd.
   void AdoptRunVersion(std::span<const range::RunRef> runs);

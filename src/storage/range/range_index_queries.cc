@@ -1,4 +1,5 @@
 // The query methods of RangeIndex. A query that hits the cache creates one coroutine frame.
+#include "base/check.h"
 #include "storage/range/range_index.h"
 #include "storage/range/scanner.h"
 #include "storage/range/search_prefetch.h"
@@ -29,6 +30,12 @@ Result<std::optional<double>> DecodeScore(CollectionKey collection,
   if (entry->value.size() == sizeof(double)) return LoadFixed<double>(entry->value.begin());
   return MakeError(ErrorCode::kInternal, "collection {} in slot {} has a score of {} bytes",
                    collection.id, collection.slot, entry->value.size());
+}
+
+Result<std::optional<std::string>> CopyValue(const Result<std::optional<Entry>>& entry) {
+  RETURN_IF_ERROR(entry);
+  if (!*entry || (*entry)->IsRemoval()) return std::nullopt;
+  return std::string((*entry)->value);
 }
 
 }  // namespace
@@ -137,14 +144,17 @@ void RangeIndex::FetchMember(BlockLoader& blocks, CollectionKey collection, Valu
 
 Result<std::optional<Entry>> RangeIndex::FindField(BlockLoader& blocks, CollectionKey collection,
                                                    std::string_view field) {
-  const KeySpace space{collection, KeySpaceId::kByField};
-  const FieldKey key(field);
+  return FindEntry(blocks, {collection, KeySpaceId::kByField}, FieldKey(field).view());
+}
+
+Result<std::optional<Entry>> RangeIndex::FindEntry(BlockLoader& blocks, const KeySpace& space,
+                                                   std::string_view key) {
   Slices slices = ListMemtableSlices(space);
-  if (const auto entry = FindInMemtables(slices, key.view())) return entry;
+  if (const auto entry = FindInMemtables(slices, key)) return entry;
   runs_.AppendSlices(space, slices);
-  if (const auto entry = FindInRuns(slices, blocks, collection.id, key.view())) return entry;
+  if (const auto entry = FindInRuns(slices, blocks, space.collection.id, key)) return entry;
   // In a lost interval each entry is current, but a key without one may be a member too.
-  RETURN_IF_ERROR(lost_.CheckKey(space, key.view()));
+  RETURN_IF_ERROR(lost_.CheckKey(space, key));
   return std::nullopt;
 }
 
@@ -212,7 +222,8 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
 
   while (!SortWrites(space)) co_await context_.runtime.Yield();
   for (const range::RankedKey& hint : hints) scanner.ApplyHint(hint);
-  if (!is_by_score && !has_losses && direction == Direction::kAscending && scanner.NeedsSeek()) {
+  if (space.space_id == KeySpaceId::kByField && !has_losses && direction == Direction::kAscending &&
+      scanner.NeedsSeek()) {
     BlockLoader cached_blocks(context_, cache_);
     const auto hint =
         InterpolateFieldKey(GetSlices(space), cached_blocks, static_cast<int64_t>(rank));
@@ -253,7 +264,7 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
 Result<uint64_t> RangeIndex::CountReadableKeysBelow(const KeySpace& space, BlockLoader& blocks,
                                                     std::string_view key) {
   RETURN_IF_ERROR(lost_.CheckKey(space, key));
-  return CountKeysBelow(GetSlices(space), blocks, key);
+  return range::CountKeysBelow(GetSlices(space), blocks, key);
 }
 
 // A removal inside a lost interval has no insertion to cancel, so counting entries across the
@@ -277,17 +288,38 @@ Task<Status> RangeIndex::ScanAroundLosses(KeySpace space, uint64_t rank, Directi
 }
 
 uint64_t RangeIndex::CountMembers(CollectionKey collection) const {
-  return ListSlices({collection, KeySpaceId::kByField}).GetTotalWeight();
+  return CountKeys({collection, KeySpaceId::kByField});
+}
+
+uint64_t RangeIndex::CountKeys(const KeySpace& space) const {
+  return ListSlices(space).GetTotalWeight();
+}
+
+Task<Result<std::optional<std::string>>> RangeIndex::GetValue(KeySpace space,
+                                                              std::string_view key) {
+  PINKV_CHECK(HasValues(space.space_id), "space={}", std::to_underlying(space.space_id));
+  return RunQuery<std::optional<std::string>>(std::nullopt, [=, this](BlockLoader& blocks) {
+    return CopyValue(FindEntry(blocks, space, key));
+  });
+}
+
+Task<Result<uint64_t>> RangeIndex::CountKeysBelow(KeySpace space, std::string_view key) {
+  return RunQuery<uint64_t>(
+      space, [=, this](BlockLoader& blocks) { return CountReadableKeysBelow(space, blocks, key); });
+}
+
+Task<Status> RangeIndex::ScanKeys(KeySpace space, uint64_t rank, Direction direction,
+                                  FieldVisitor visit, ScanHints hints) {
+  const auto visit_entry = [visit](const Entry& entry) { return visit(entry.key, entry.value); };
+  return lost_.Find(space).empty() ? Scan(space, rank, direction, hints, visit_entry)
+                                   : ScanAroundLosses(space, rank, direction, visit_entry);
 }
 
 Task<Result<std::optional<std::string>>> RangeIndex::GetField(CollectionKey collection,
                                                               std::string_view field) {
-  return RunQuery<std::optional<std::string>>(
-      std::nullopt, [=, this](BlockLoader& blocks) -> Result<std::optional<std::string>> {
-        ASSIGN_OR_RETURN(const std::optional<Entry> entry, FindField(blocks, collection, field));
-        if (!entry || entry->IsRemoval()) return std::nullopt;
-        return std::string(entry->value);
-      });
+  return RunQuery<std::optional<std::string>>(std::nullopt, [=, this](BlockLoader& blocks) {
+    return CopyValue(FindField(blocks, collection, field));
+  });
 }
 
 Task<Result<uint64_t>> RangeIndex::CountFieldsBelow(CollectionKey collection, uint32_t hash) {

@@ -98,7 +98,7 @@ std::optional<bool> Run::MatchesTag(uint64_t tag) const {
 }
 
 std::span<const Extent> Run::FindExtents(const KeySpace& space) const {
-  FoundExtents& result = last_results_[HasValues(space.space_id) ? 1 : 0];
+  FoundExtents& result = last_results_[GetQueueIndex(space.space_id)];
   if (result.space != space) result = {space, SearchExtents(space)};
   return result.extents;
 }

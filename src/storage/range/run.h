@@ -66,7 +66,7 @@ class Run {
   std::span<const Extent> SearchExtents(const KeySpace& space) const;
   void ListFiles();
 
-  mutable std::array<FoundExtents, 2> last_results_;  // By HasValues.
+  mutable std::array<FoundExtents, 2> last_results_;  // By GetQueueIndex.
   std::vector<SlotRunRef> parts_;
   std::vector<SlotId> slots_;  // Of parts_, contiguous for binary search.
   FileSet files_;

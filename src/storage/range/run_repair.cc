@@ -1,6 +1,6 @@
 #include "storage/range/run_repair.h"
 
-#include "storage/range/score_derivation.h"
+#include "storage/range/index_derivation.h"
 
 namespace pinkv::range {
 namespace {

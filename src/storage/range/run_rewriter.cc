@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "storage/log/damaged_file.h"
-#include "storage/range/score_derivation.h"
+#include "storage/range/index_derivation.h"
 
 namespace pinkv::range {
 namespace {
@@ -120,7 +120,7 @@ Task<Result<std::optional<MemberInterval>>> RunRewriter::TryOtherSources(
     const LayerPage& page, const MemberPage& content) {
   MemberInterval prefix = content.interval;
   if (IsDerivable(prefix, options_.lost)) {
-    const LayerPage derived = co_await DeriveScorePage(reader_, options_.inputs, prefix);
+    const LayerPage derived = co_await DeriveIndexPage(reader_, options_.inputs, prefix);
     if (!derived.damage) {
       CO_RETURN_IF_ERROR(CloseIncompleteInterval(derived.weight_before));
       WriteEntries(derived);

@@ -73,7 +73,7 @@ void RunWriter::AddEntries(const KeySpace& space, const Block& block, EntryRange
 
 inline void RunWriter::AddToFilter(const KeySpace& space, std::string_view key) {
   if (HasValues(space.space_id)) {
-    field_hashes_.push_back(ComputeFilterHash(space.collection.id, key));
+    field_hashes_.push_back(ComputeFilterHash(space.collection.id, key, space.space_id));
   }
 }
 

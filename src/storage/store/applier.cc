@@ -357,7 +357,8 @@ void Applier::ApplyRecord(const DecodedRecord& decoded) {
           core_.keys->Apply(record, decoded.key.digest, decoded.address, decoded.size);
         } else if constexpr (requires { record.digest; }) {
           core_.keys->Apply(record, decoded.address);
-        } else if constexpr (std::is_same_v<T, FieldRecord> || std::is_same_v<T, ScoreRecord>) {
+        } else if constexpr (std::is_same_v<T, FieldRecord> || std::is_same_v<T, ScoreRecord> ||
+                             std::is_same_v<T, MemberRecord>) {
           core_.ranges->Apply(record);
         }
       },

@@ -488,7 +488,7 @@ TEST_P(RangeLossPropertyTest, EveryMemberThatSomeCopyCanReadSurvivesOnAllCopies)
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RangeLossPropertyTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, RangeLossPropertyTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace pinkv

@@ -49,8 +49,8 @@ TEST(ActiveMemtableTest, DroppedSlotsLeaveThePreviousMemtable) {
   active.Stage(FieldRecord{SlotId{1}, CollectionId{2}, "staged", false, "value"});
   active.BeginIncrementalRotation();
   active.DropSlots(SlotSet(SlotId{1}));
-  EXPECT_TRUE(active.memtable()->collections().empty());
-  EXPECT_TRUE(active.TakePreviousMemtable()->collections().empty());
+  EXPECT_TRUE(active.memtable()->space_pairs().empty());
+  EXPECT_TRUE(active.TakePreviousMemtable()->space_pairs().empty());
 }
 
 // Changes three members of one collection, which is a sorted set if the parameter is true.
@@ -102,7 +102,11 @@ class IncrementalRotationTest : public testing::TestWithParam<bool> {
     int64_t weight = 0;
     std::string_view value;
     for (const Memtable* layer : layers) {
-      const auto entry = layer != nullptr ? layer->FindMember(kCollection, member) : std::nullopt;
+      const auto entry =
+          layer != nullptr
+              ? layer->FindEntry(FieldRecord{
+                    .slot = kCollection.slot, .collection = kCollection.id, .field = member})
+              : std::nullopt;
       if (!entry) continue;
       weight += entry->weight;
       value = entry->value;

@@ -105,6 +105,27 @@ TEST(GroupIndexTest, RejectsAnotherVersion) {
   EXPECT_EQ(index.error().code, ErrorCode::kUnsupportedVersion);
 }
 
+TEST(GroupIndexTest, Version2KeepsKeySpacesLastChangesAndTombstones) {
+  GroupIndex index;
+  index.group->version = RunVersion::kVersion2;
+  index.extents = {{CollectionId{5}, KeySpaceId{4}, 2}, {CollectionId{5}, KeySpaceId{15}, 1}};
+  for (int block = 0; block < 3; ++block) index.group->AddBlock("", 100, {1, 0, 1});
+  const ChangePosition position{Epoch{3}, LogAddress{4096}};
+  index.group->SetLastChange(2, position);
+  index.tombstones = {{CollectionId{5}, KeySpaceId{4}, "a", "b", 9, position}};
+  const std::string encoded = EncodeGroupIndex(index);
+  const GroupIndex decoded = DecodeGroupIndex(encoded).value();
+  EXPECT_EQ(decoded.extents.at(1).space_id, KeySpaceId{15});
+  EXPECT_FALSE(decoded.group->GetLastChange(1).is_known());
+  EXPECT_EQ(decoded.group->GetLastChange(2), position);
+  EXPECT_EQ(EncodeGroupIndex(decoded), encoded);
+  constexpr std::string_view kTombstones = "\1\6\5\4\1a\1\1b\11\2\3\x80\x20";
+  EXPECT_TRUE(encoded.substr(0, encoded.size() - sizeof(uint64_t)).ends_with(kTombstones));
+
+  index.group->version = RunVersion::kVersion1;
+  EXPECT_FALSE(DecodeGroupIndex(EncodeGroupIndex(index)));
+}
+
 TEST(GroupIndexTest, DecodedExtentsCoverExactlyTheBlocks) {
   const std::string valid = EncodeSampleIndex();
   EXPECT_EQ(EncodeGroupIndex(DecodeGroupIndex(valid).value()), valid);

@@ -524,6 +524,9 @@ TEST_F(RangeIndexTest, DigestRejectsOrderingsThatDisagree) {
 
 TEST_F(RangeIndexTest, CancelledQueryReleasesItsBlocks) {
   AddMembers(harness, kLeaderboard, 0, 20'000);
+  // With a second run, the seek pins the block of one while it reads that of the other.
+  TakeIdleCheckpoint();
+  AddMembers(harness, kLeaderboard, 20'000, 100);
   harness.Reopen(TakeIdleCheckpoint());
   index().SetMemoryBudget(0);
   const auto visit = [](std::string_view, double) { return true; };

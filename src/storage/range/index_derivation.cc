@@ -1,24 +1,28 @@
-#include "storage/range/score_derivation.h"
+#include "storage/range/index_derivation.h"
 
-#include "storage/range/key_encoding.h"
+#include "storage/range/secondary_index.h"
 
 namespace pinkv::range {
 namespace {
 
-// Bounds the memory of a page. Each page takes a read of the whole key space 0.
+// Bounds the memory of a page. Each page takes a read of the whole source space.
 constexpr size_t kMaxDerivedPageBytes = 16 * kMiB;
 constexpr size_t kPageEntryOverheadBytes = 128;
+
+KeySpace GetSourceSpace(const MemberInterval& interval) {
+  return {{interval.slot, interval.collection},
+          static_cast<KeySpaceId>(std::to_underlying(interval.space_id) - 1)};
+}
 
 }  // namespace
 
 bool IsDerivable(const MemberInterval& interval, const LostRanges& lost) {
-  return interval.space_id == KeySpaceId::kByScore &&
-         lost.Find({{interval.slot, interval.collection}, KeySpaceId::kByField}).empty();
+  return IsSecondaryIndex(interval.space_id) && lost.Find(GetSourceSpace(interval)).empty();
 }
 
-Task<LayerPage> DeriveScorePage(PageReader& reader, std::span<const RunRef> runs,
+Task<LayerPage> DeriveIndexPage(PageReader& reader, std::span<const RunRef> runs,
                                 MemberInterval interval) {
-  const KeySpace field_space{{interval.slot, interval.collection}, KeySpaceId::kByField};
+  const KeySpace field_space = GetSourceSpace(interval);
   const Slices slices = FindSlices(runs, field_space);
   LayerPage derived{.interval = std::move(interval)};
   size_t byte_count = 0;
@@ -26,12 +30,14 @@ Task<LayerPage> DeriveScorePage(PageReader& reader, std::span<const RunRef> runs
     LayerPage fields = co_await reader.Read(slices, remaining);
     if (fields.damage) co_return fields;
     for (const auto& [field, sum] : fields.entries) {
-      if (sum.weight <= 0 || sum.value.size() != sizeof(double)) continue;
-      const ScoreKey key(LoadFixed<double>(sum.value.data()), FieldKey::DecodeMember(field));
-      if (key.view() < derived.interval.begin) ++derived.weight_before;
-      if (!derived.interval.Contains(key.view())) continue;
-      derived.entries.emplace(key.view(), LayerSum{.weight = 1});
-      byte_count += kPageEntryOverheadBytes + key.view().size();
+      if (sum.weight <= 0) continue;
+      const std::optional<std::string> key =
+          DeriveIndexKey(derived.interval.space_id, field, sum.value);
+      if (!key) continue;
+      if (*key < derived.interval.begin) ++derived.weight_before;
+      if (!derived.interval.Contains(*key)) continue;
+      derived.entries.emplace(*key, LayerSum{.weight = 1});
+      byte_count += kPageEntryOverheadBytes + key->size();
       while (byte_count > kMaxDerivedPageBytes && derived.entries.size() > 1) {
         derived.interval.end = derived.entries.extract(std::prev(derived.entries.end())).key();
         byte_count -= kPageEntryOverheadBytes + derived.interval.end->size();
