@@ -46,13 +46,16 @@ that only an older copy could read got that copy's value. A gap in the log did n
 | --- | --- | --- |
 | The final record is unreadable | A marker with the index's type, expiry and count | An older copy's record |
 | No copy has the key's final version | A marker without an expiry, in a lost slot. The missing part may have extended the deadline. | The newest readable record |
-| A collection has a gap in every copy | A marker | Its readable members |
+| A collection has a gap in every copy | Its proven members, and one lost interval around the gaps. The block indexes' weights give the count of the lost members. A sorted set's ordering by score is lost as a whole, because only the fields are read. | Its readable members |
+| The same, and no copy has all of those indexes and the whole log | A marker, because counts would be wrong | The same |
 | A paged string has such a gap | A marker | None: a missing page would read as zeros |
 | Only a wrong chunk of an unsalted file has the data (bug 4) | Used if two copies with different log ids agree; else as above | That data |
 
 The guesses are a second run of the same merger over only the slots that have any, with one flag changed. Writing both results in one
 pass would have doubled every output of the merger to save a read of the damaged slots. The second backup has whole slots, because
 a restore replaces whole slots.
+
+The count also proves the opposite case: if the proven members reach it, the gaps hid only replaced entries, and nothing is lost.
 
 **Why markers inside a lost slot.** The slot already fails, so the guesses could stay in it. But `accept-loss` would then also accept
 outdated values, which nobody can tell from current ones afterwards. With markers it accepts only that unknown keys are absent. The cost is

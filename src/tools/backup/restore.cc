@@ -6,6 +6,7 @@
 #include "cluster/transfer/transfer_service.h"
 #include "storage/files/file_removal.h"
 #include "storage/keys/rehash.h"
+#include "storage/range/run_copy.h"
 #include "storage/store/manifest.h"
 #include "tools/backup/lost_keys.h"
 
@@ -141,7 +142,7 @@ class RestoreRun {
     co_return slots;
   }
 
-  // Range runs do not depend on the hash seed, so they are served from the backup itself.
+  // Salted range runs do not depend on the hash seed, so they are served from the backup itself.
   Task<Status> ServeCheckpoint(BackupPart& part, const Checkpoint& checkpoint,
                                const ClusterLayout::Shard& shard, const SlotSet& slots) {
     CO_ASSIGN_OR_RETURN(
@@ -157,6 +158,13 @@ class RestoreRun {
     CO_ASSIGN_OR_RETURN(RehashedSnapshot rehashed,
                         co_await RehashSnapshot(part.context(), contents.keys, scratch->context()));
     contents.keys = std::move(rehashed.keys);
+    // An unsalted file would bring the cluster's exposure to lost writes back.
+    if (std::ranges::any_of(contents.range_files,
+                            [](const FileSetEntry& entry) { return entry.file->salt() == 0; })) {
+      CO_ASSIGN_OR_RETURN(
+          contents.range_files,
+          co_await range::CopyRuns(scratch->context(), std::move(contents.range_files)));
+    }
     const SlotSet lost_slots =
         (contents.metadata.GetLostSlots() & slots) | rehashed.incomplete_slots;
     contents.metadata.SetLostSlots(lost_slots);

@@ -15,6 +15,17 @@ bool AreGapsCovered(std::span<const MemberVersions> sources) {
   });
 }
 
+FieldInterval EncloseCommonGaps(std::span<const MemberVersions> sources) {
+  FieldInterval common;
+  for (const MemberVersions& source : sources) {
+    FieldInterval enclosing = source.gaps.at(0).interval;
+    for (const MemberVersions::Gap& gap : source.gaps) enclosing.Enclose(gap.interval);
+    common.begin = std::max(common.begin, enclosing.begin);
+    if (enclosing.end && common.Contains(*enclosing.end)) common.end = enclosing.end;
+  }
+  return common;
+}
+
 const std::string* SelectValue(std::span<const MemberVersions> sources, size_t fallback_index,
                                std::string_view key, bool& is_final) {
   const MemberVersions::Version* selected = nullptr;

@@ -12,6 +12,9 @@ namespace pinkv::salvage {
 // Whether every key is outside the gaps of some source.
 bool AreGapsCovered(std::span<const MemberVersions> sources);
 
+// An interval that contains every key that is in a gap of each source. Requires !AreGapsCovered.
+FieldInterval EncloseCommonGaps(std::span<const MemberVersions> sources);
+
 // Null if the member does not exist. Without a final version, it takes the first one from
 // sources[fallback_index] on.
 const std::string* SelectValue(std::span<const MemberVersions> sources, size_t fallback_index,

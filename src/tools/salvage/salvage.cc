@@ -142,7 +142,7 @@ class SalvageRun {
     CheckpointParts parts{.metadata = log_.metadata(),
                           .keys = {.metadata = Encode(kValueSegmentFormatVersion)}};
     CO_ASSIGN_OR_RETURN(parts.keys.files, co_await merger.Finish());
-    ranges->Freeze();
+    parts.metadata.ranges = ranges->Freeze();
     CO_ASSIGN_OR_RETURN(parts.range_files, co_await ranges->Flush());
     co_return parts;
   }

@@ -21,6 +21,14 @@ std::pair<std::string_view, std::optional<std::string>> DescribeChange(const Rec
   return {score.member, std::string(range::ViewScoreBytes(*score.new_score))};
 }
 
+int GetCountChange(const Record& record) {
+  if (const auto* field = std::get_if<FieldRecord>(&record)) {
+    return int{field->value.has_value()} - int{field->existed};
+  }
+  const auto& score = std::get<ScoreRecord>(record);
+  return int{score.new_score.has_value()} - int{score.old_score.has_value()};
+}
+
 void AddGap(MemberVersions& members, FieldInterval interval, size_t layer) {
   if (!members.gaps.empty() && members.gaps.back().layer == layer &&
       members.gaps.back().interval.end == interval.begin) {
@@ -96,6 +104,22 @@ uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
   return block_count * range::kTargetBlockBytes;
 }
 
+std::optional<int64_t> MemberReader::CountMembers(CollectionId collection) const {
+  if (history_.gap_index) return std::nullopt;
+  int64_t member_count = 0;
+  for (const range::RunRef& run : runs_) {
+    if (!run || unverified_runs_.contains(run.get())) return std::nullopt;
+    if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
+      member_count += slice.GetTotalWeight();
+    }
+  }
+  if (const auto indexes = record_indexes_.find(collection); indexes != record_indexes_.end()) {
+    for (const size_t index : indexes->second)
+      member_count += GetCountChange(history_.records[index].record);
+  }
+  return member_count;
+}
+
 Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
                                                const FieldInterval& interval, ChunkPolicy policy,
                                                const MemberCandidates* candidates) {
@@ -121,7 +145,8 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     }
     std::erase_if(members.versions,
                   [&](const auto& entry) { return gap.Contains(entry.first) && is_filler(entry); });
-    AddGap(members, gap, layer);
+    // Its other entries are current, so it hides only the members without a version.
+    AddGap(members, gap, /*layer=*/1);
   }
   // A filler remains if the block with its marker is unreadable.
   if (collection != range::kLostRangeCollection && std::erase_if(members.versions, is_filler) > 0) {

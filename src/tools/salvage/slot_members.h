@@ -1,6 +1,7 @@
 // What one copy tells about the members of the collections in one slot.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,10 @@ struct FieldInterval {
   std::optional<std::string> end;
 
   bool Contains(std::string_view key) const { return key >= begin && (!end || key < *end); }
+  void Enclose(const FieldInterval& other) {
+    begin = std::min(begin, other.begin);
+    end = end && other.end ? std::max(end, other.end) : std::nullopt;
+  }
 };
 
 // One interval of one collection. Layers are the files and then the log, numbered from 1.
@@ -51,6 +56,9 @@ class MemberReader {
   Task<> LoadSlot(const SlotHistory& history);
   // The size of the collection's blocks in field order, roughly.
   uint64_t EstimateBytes(CollectionId collection) const;
+  // From the weights in the block indexes, so damaged blocks do not matter. Nullopt if an index or
+  // a part of the log is missing.
+  std::optional<int64_t> CountMembers(CollectionId collection) const;
   // Tries to rebuild each damaged block from `candidates`, which are other copies' versions.
   Task<MemberVersions> ReadMembers(CollectionId collection, const FieldInterval& interval,
                                    ChunkPolicy policy,

@@ -92,6 +92,12 @@ Task<Result<FileSet>> SlotMerger::Finish() {
                     uncertain_slots_.ToString()));
     report_.lost_slots = report_.lost_slots | uncertain_slots_;
   }
+  if (!lost_intervals_.empty()) {
+    std::ranges::sort(lost_intervals_, {}, [](const range::LostInterval& lost) {
+      return std::tuple(lost.slot, lost.collection, lost.space_id);
+    });
+    CO_RETURN_IF_ERROR(co_await ranges_.AddLosses(std::move(lost_intervals_)));
+  }
   CO_RETURN_IF_ERROR(co_await sorter_.WriteSegment(1));
   co_return sorter_.TakeFiles();
 }
@@ -226,21 +232,53 @@ Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info)
                           summary);
   }
   if (summary.member_count > 0) written_collections_.insert(info.collection);
+  const std::optional<uint64_t> lost_count =
+      summary.incomplete_interval ? co_await CountLostMembers(key, info.collection, summary) : 0;
+  // The gaps may hide only entries that later ones have replaced.
+  bool is_complete = lost_count == 0;
   if (info.IsPagedString()) {
-    // A gap in an older layer hides nothing if every page has a final version.
-    summary.is_complete = summary.string_size &&
-                          (summary.is_complete || summary.final_page_bytes == *summary.string_size);
+    is_complete =
+        summary.string_size && (is_complete || summary.final_page_bytes == *summary.string_size);
   }
   // A missing page would read as zeros, so an incomplete paged string is not even a guess.
-  if (summary.member_count == 0 || (info.IsPagedString() && !summary.is_complete)) {
+  if (summary.member_count == 0 || (info.IsPagedString() && !is_complete)) {
     if (!key.encoded_record.empty()) ReportLoss(key, "is lost");
     co_return false;
   }
-  if (summary.is_complete) co_return true;
+  if (is_complete) co_return true;
   ReportLoss(key,
              fmt::format("has {} members; some may be missing or outdated", summary.member_count));
   has_guess_ |= !key.encoded_record.empty();
-  co_return writes_guesses_;
+  if (writes_guesses_) co_return true;
+  // Without the count, the collection would give wrong counts and ranks.
+  if (lost_count) AddLostInterval(info, *summary.incomplete_interval, *lost_count);
+  co_return lost_count.has_value();
+}
+
+Task<std::optional<uint64_t>> SlotMerger::CountLostMembers(const KeyState& key,
+                                                           CollectionId collection,
+                                                           const MemberSummary& summary) {
+  // The merges of a newer source may have dropped the members of an earlier version of the key.
+  for (size_t index = key.source_index; index < sources_.size(); ++index) {
+    const std::optional<int64_t> count = (co_await LoadMembers(index))->CountMembers(collection);
+    if (!count) continue;
+    const int64_t lost_count = *count - static_cast<int64_t>(summary.final_member_count);
+    if (lost_count >= 0) co_return lost_count;
+  }
+  co_return std::nullopt;
+}
+
+void SlotMerger::AddLostInterval(const KeyInfo& info, const FieldInterval& interval,
+                                 uint64_t member_count) {
+  lost_intervals_.push_back(
+      {{slot_, info.collection, KeySpaceId::kByField, interval.begin, interval.end}, member_count});
+  // The lost members may have any score.
+  if (info.type == ValueType::kSortedSet) {
+    lost_intervals_.push_back(
+        {{.slot = slot_, .collection = info.collection, .space_id = KeySpaceId::kByScore},
+         member_count});
+  }
+  has_marker_ = true;
 }
 
 Task<> SlotMerger::ReadFromEachSource(CollectionId collection, size_t first_source_index,
@@ -318,8 +356,12 @@ Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collect
 
 Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& versions,
                                 MemberSummary& summary) {
-  summary.is_complete &= versions.is_complete;
   const std::span<const MemberVersions> sources = versions.sources;
+  if (!versions.is_complete) {
+    const FieldInterval gaps = EncloseCommonGaps(sources);
+    if (!summary.incomplete_interval) summary.incomplete_interval = gaps;
+    summary.incomplete_interval->Enclose(gaps);
+  }
   for (auto source = sources.begin(); source != sources.end(); ++source) {
     for (const auto& [key, version] : source->versions) {
       const bool is_merged = std::any_of(sources.begin(), source, [&](const MemberVersions& other) {
@@ -336,6 +378,7 @@ Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& ver
         summary.final_page_bytes += value->size();
       }
       ++summary.member_count;
+      summary.final_member_count += is_final;
       if (!is_final && !writes_guesses_) continue;
       // If the key becomes a marker, the first merge of the result drops these members.
       if (info.type == ValueType::kSortedSet) {

@@ -45,8 +45,9 @@ class SlotMerger {
 
   // The members of one key that have been read.
   struct MemberSummary {
-    bool is_complete = true;
+    std::optional<FieldInterval> incomplete_interval;  // Contains every member that is not final.
     uint64_t member_count = 0;
+    uint64_t final_member_count = 0;
     // For a paged string, from the versions that nothing unreadable may have changed.
     std::optional<uint64_t> string_size;
     uint64_t final_page_bytes = 0;
@@ -77,6 +78,10 @@ class SlotMerger {
   Task<Status> MergeKey(KeyDigest digest);
   // Returns false if the key must become a loss marker without members.
   Task<bool> MergeCollection(const KeyState& key, const KeyInfo& info);
+  // Nullopt unless a source's indexes and log tell how many members `summary` lacks.
+  Task<std::optional<uint64_t>> CountLostMembers(const KeyState& key, CollectionId collection,
+                                                 const MemberSummary& summary);
+  void AddLostInterval(const KeyInfo& info, const FieldInterval& interval, uint64_t member_count);
   Task<IntervalVersions> ReadInterval(CollectionId collection, size_t first_source_index,
                                       const FieldInterval& interval);
   // Appends one element to versions.sources for each source that it reads.
@@ -98,7 +103,8 @@ class SlotMerger {
   bool has_unsalted_runs_ = false;
   SlotId slot_;
   std::set<CollectionId> written_collections_;  // Of `slot_`.
-  bool has_marker_ = false;                     // In `slot_`.
+  std::vector<range::LostInterval> lost_intervals_;
+  bool has_marker_ = false;  // In `slot_`.
   bool has_guess_ = false;
   SlotSet uncertain_slots_;  // No source has their whole index.
 };

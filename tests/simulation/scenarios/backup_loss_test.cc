@@ -191,5 +191,33 @@ TEST(BackupLossScenario, KeyWithALostNameMakesItsSlotLostInAnotherCluster) {
   EXPECT_EQ(target.CallPrimary({"INCR", "lost name"}), "1");
 }
 
+TEST(BackupLossScenario, RestoreSaltsTheRangeRunsOfAnOlderBackup) {
+  BackupLossScenario scenario("unsalted backup");
+  const auto set_salting = [&](bool is_enabled) {
+    for (SimulatedNode& node : scenario.nodes()) {
+      node.FindCopy(kShard)->store.context().files.set_writes_salted_files(is_enabled);
+    }
+  };
+  const auto count_unsalted_files = [&] {
+    scenario.RunAdminCommand({"verify", "0"});
+    Store& store = scenario.GetPrimaryNode(kShard).FindCopy(kShard)->store;
+    return std::ranges::count_if(store.leases().current_checkpoint().files,
+                                 [](const FileSetEntry& entry) { return entry.file->salt() == 0; });
+  };
+  set_salting(false);
+  scenario.CreateSortedSet("older", 2000);
+  scenario.CallPrimary({"ZADD", "scores", "-1", "extra"});
+  scenario.CallPrimary({"ZREM", "scores", "0"});
+  ASSERT_GT(count_unsalted_files(), 0);
+  ASSERT_TRUE(scenario.RunBackup("/backup"));
+  set_salting(true);
+  ASSERT_TRUE(scenario.RunRestore("/backup"));
+  EXPECT_EQ(count_unsalted_files(), 0);
+  EXPECT_EQ(scenario.CallPrimary({"ZRANK", "older", "1999"}), "1999");
+  EXPECT_EQ(scenario.CallPrimary({"ZRANK", "scores", "1234"}), "1234");
+  EXPECT_EQ(scenario.CallPrimary({"ZCOUNT", "scores", "0", "inf"}),
+            std::to_string(scenario.kMemberCount - 1));
+}
+
 }  // namespace
 }  // namespace pinkv

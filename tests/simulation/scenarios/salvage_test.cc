@@ -192,6 +192,41 @@ TEST(SalvageScenario, ReportsTheMembersThatTheShardHadLostAndWritesNoFiller) {
   EXPECT_LE(std::stoi(scenario.CallPrimary({"ZCOUNT", "scores", "0", "0"})), 1);
 }
 
+// Returns how many members of "scores" fail. The others must have their score.
+int CountLostScores(SalvageScenario& scenario) {
+  int lost_count = 0;
+  for (int index = 0; index < scenario.kMemberCount; ++index) {
+    const std::string reply = scenario.CallPrimary({"ZSCORE", "scores", std::to_string(index)});
+    if (reply.contains(kLossError)) {
+      ++lost_count;
+    } else {
+      EXPECT_EQ(reply, fmt::format("\"{}\"", index));
+    }
+  }
+  return lost_count;
+}
+
+TEST(SalvageScenario, IncompleteCollectionKeepsItsCountAndItsOtherMembers) {
+  SalvageScenario scenario("lost interval");
+  for (const uint64_t block_index : {0, 3}) DamageMembers(scenario.nodes().front(), block_index);
+  EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("some may be missing")));
+  scenario.Recover("its copy on n0");
+  const int lost_count = CountLostScores(scenario);
+  EXPECT_THAT(lost_count, testing::AllOf(testing::Gt(0), testing::Lt(scenario.kMemberCount / 5)));
+  for (const bool is_restored : {false, true}) {
+    if (is_restored) ASSERT_TRUE(scenario.Restore("/salvaged", /*has_explicit_slots=*/true));
+    EXPECT_EQ(scenario.CallPrimary({"ZCARD", "scores"}), std::to_string(scenario.kMemberCount));
+    EXPECT_THAT(scenario.CallPrimary({"ZRANK", "scores", "1234"}), HasSubstr(kLossError));
+    EXPECT_THAT(scenario.CallPrimary({"ZRANGE", "scores", "0", "0"}), HasSubstr(kLossError));
+    EXPECT_THAT(scenario.CallPrimary({"ZRANGE", "scores", "-1", "-1"}), HasSubstr(kLossError));
+    EXPECT_THAT(scenario.CallPrimary({"ZCOUNT", "scores", "5", "10"}), HasSubstr(kLossError));
+    scenario.RunFor(30s);
+    EXPECT_EQ(CountLostScores(scenario), lost_count);
+  }
+  EXPECT_EQ(scenario.CallPrimary({"DEL", "scores"}), "1");
+  EXPECT_EQ(scenario.CallPrimary({"ZCARD", "scores"}), "0");
+}
+
 void RemoveFiles(SimulatedNode& node, std::string_view suffix) {
   for (const std::string& path : ListFiles(node, suffix)) {
     const size_t separator = path.rfind('/');
