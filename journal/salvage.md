@@ -20,7 +20,8 @@ state, nearly every record still existed, and no command could read any of them.
    selects one history and omits abandoned tails.
 2. For each slot, a copy's files and that log yield a version of each key. Something unreadable makes
    all older versions uncertain, since it may have replaced them. A gap in the log counts likewise.
-3. A key comes from the first copy with a certain, intact version, or else from the first with any.
+3. A key comes from the first copy with a certain, intact version. Otherwise it becomes a loss marker,
+   and any other version only a guess (bug 280).
    Other copies are read only when the first leaves a question open.
 4. Members are merged in the same way, in intervals of field hashes, so memory does not depend on the
    size of a collection. Only the field ordering is read; the score ordering is rebuilt.

@@ -254,5 +254,34 @@ TEST(LostSlotScenario, SlotHasNoOwnerUntilEveryNodeCanMarkItAsLost) {
   scenario.ExpectLoss();
 }
 
+TEST(LostSlotScenario, SalvagedCopyWithLostSlotsWaitsForTheUpgrade) {
+  ClusterOptions options{.node_count = 3};
+  options.node.format_level = kVersion04FormatLevel;
+  options.node.checkpoint_interval = 1h;
+  DamageScenario scenario("lost slots of a salvage, older nodes", options);
+  for (const char* key : {"first", "second", "third"}) {
+    scenario.CallPrimary({"SET", key, fmt::format("{} logged value", key)});
+  }
+  scenario.RunFor(100ms);
+  SimulatedNode& survivor = scenario.nodes().front();
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.Crash();
+    if (&node != &survivor) node.disk().Wipe();
+  }
+  DamageText(survivor, ".log", "first logged");
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(5s);
+  scenario.AcceptDataLoss();
+  scenario.RunFor(20s);
+  EXPECT_EQ(survivor.FindCopy(kShard), nullptr);
+  EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("require version 0.5"));
+  for (SimulatedNode& node : scenario.nodes()) {
+    scenario.UpgradeNode(node);
+    scenario.RunFor(20s);
+  }
+  scenario.WaitUntilSettled();
+  EXPECT_THAT(scenario.CallPrimary({"INCR", "first"}), HasSubstr(kLossError));
+}
+
 }  // namespace
 }  // namespace pinkv

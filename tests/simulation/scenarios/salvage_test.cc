@@ -570,6 +570,7 @@ TEST(SalvageScenario, EveryKeyIsCurrentOrAnErrorAfterRandomDamage) {
   }
   const auto read_all = [&](SalvageScenario& scenario) {
     std::vector<std::string> replies;
+    replies.reserve(reads.size());
     for (const auto& command : reads) replies.push_back(scenario.CallPrimary(command));
     return replies;
   };
