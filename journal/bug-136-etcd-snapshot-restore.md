@@ -1,6 +1,6 @@
 # Bug 136: etcd snapshot restore
 
-Found by an independent tester (model), stress. Fixed in part.
+Found by an independent tester (model), stress. Fixed, in three steps.
 
 **How it showed.** Nodes that had been down since an etcd snapshot accepted it, elected a second primary, and served an old value.
 
@@ -20,12 +20,13 @@ that has seen later records detects these. It now confirms the loss behind a wri
 and writes the key `rollback-report`. A node that finds that key, and has no evidence of its own, exits. The nodes with evidence keep serving.
 Asking the other nodes at startup was rejected: the rolled-back etcd does not list the nodes that joined later, and each silent node delays the start.
 
-**Still open.** Until a node with later records has reached the rolled-back etcd, the stale nodes can elect a second primary. Their disks and etcd
-are then exactly as in a history in which the later nodes never existed, and in which they must serve. The guarantees exclude an etcd that loses
-committed data. `tests/known_bugs/cases/etcd_directory_rolled_back.py` is the expected failure.
+**Nodes without evidence.** Until a node with later records had reached the rolled-back etcd, the stale nodes could elect a second primary, also if they had only been paused.
+Their disks and etcd were then exactly as in a history in which the later nodes never existed, and in which they must serve. That proof holds, so the fix prevents the other
+history: from format level 5 a primary changes no member without one of those replicas. See [the logged membership](logged-membership.md).
 
 **Test.** `test_nodes_refuse_a_restored_snapshot_that_is_newer_than_their_records`; its first form failed before the change.
-`test_stale_node_refuses_a_rollback_that_another_node_has_detected` covers the report.
+`test_stale_node_refuses_a_rollback_that_another_node_has_detected` covers the report. `EtcdRollbackScenario` and `test_etcd_rollback.py` cover the logged membership.
+The earlier reproduction replaced both absent replicas as its first step, which is now refused.
 
 **Cost.** Three more requests at startup, and the file `etcd-baseline`. Even a current snapshot now needs `recover-etcd`.
 A running node that was cut off from etcd since the backup exits at the report too.

@@ -17,7 +17,8 @@ linearizable read after the restart therefore returns at least every promise tha
 The stored promise would never be the larger of the two.
 
 It would matter only if etcd itself lost reservations. For that case a copy also adopts the last
-epoch in its log, and a candidate aborts if a sealed log already contains its epoch.
+epoch in its log, and a candidate aborts if a sealed log already contains its epoch. The
+[logged membership](logged-membership.md#volatile-promises) adds the rules that make that sufficient.
 
 ## A read is not enough
 

@@ -6,10 +6,10 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 
+from etcd_process import run_etcd_alone
 from harness import compute_slot, wait_until
 
 
@@ -25,27 +25,6 @@ def write_data(cluster):
 def check_data(cluster):
     report = cluster.start_load(*list_load_flags(cluster), "--duration=0").wait_for_report()
     assert report["read_back"] == "complete"
-
-
-@contextmanager
-def run_etcd_alone(cluster):
-    """Yields the client URL and a function that runs etcdctl."""
-    url, peer_url = (f"http://127.0.0.1:{port}" for port in cluster.ports[1:3])
-
-    def run_etcdctl(*arguments):
-        command = ["etcdctl", "--endpoints", url, *arguments]
-        environment = os.environ | {"ETCDCTL_API": "3"}
-        return subprocess.run(command, env=environment, check=False).returncode == 0
-
-    flags = [f"--data-dir={cluster.directory / 'etcd'}", f"--initial-cluster=default={peer_url}"]
-    flags += [f"--{name}-client-urls={url}" for name in ("listen", "advertise")]
-    flags += [f"--{name}-peer-urls={peer_url}" for name in ("listen", "initial-advertise")]
-    with subprocess.Popen(["etcd", *flags], stderr=subprocess.DEVNULL) as etcd:
-        try:
-            wait_until(lambda: run_etcdctl("endpoint", "health"), "etcd answers")
-            yield url, run_etcdctl
-        finally:
-            etcd.terminate()
 
 
 def export_all_nodes(cluster):
@@ -116,14 +95,16 @@ def test_recovery_of_one_shard_fails_no_request_of_another(start_loaded_cluster)
     assert cluster.create_client().execute_command("GET", "b") == b"in shard 0"
 
 
-def test_a_surviving_primary_needs_only_new_replicas(start_loaded_cluster):
+def test_a_surviving_primary_is_recovered_without_a_loss(start_loaded_cluster):
     cluster = start_loaded_cluster("--key-prefix=concurrent", shard_count=1, has_faults=True)
     write_data(cluster)
     lost_nodes = [copy["node"] for copy in cluster.get_copies(0, "replica")]
     for name in lost_nodes:
         cluster.kill_node(name)
         cluster.add_node()
-    assert "can seal" in cluster.run_admin_command("recover-shard", 0, check=False).stderr
+    dry_run = cluster.run_admin_command("recover-shard", 0, check=False).stderr
+    assert "loses no acknowledged write" in dry_run
+    cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
     for name in lost_nodes:
         cluster.run_admin_command("drain-node", name)
     cluster.wait_until_healthy()

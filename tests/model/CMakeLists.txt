@@ -35,7 +35,43 @@ set(successive_disk_faults
     COPIES=3 EPOCHS=2 RESTARTS=0 DISK_FAULTS=2 VOTER_CHANGES=2 UNKNOWN_SWAPS=1)
 add_model_test(reconfiguration SuccessiveDiskFaults ${successive_disk_faults})
 
-# Each weakening uses parameters with which the unweakened model passes above.
+# Format level 5. The searches with four copies take minutes; journal/logged-membership.md has them.
+set(rollback WRITES=1 ETCD_ROLLBACKS=1)
+set(no_faults RESTARTS=0 DISK_FAULTS=0 UNKNOWN_SWAPS=0)
+set(rollback_and_change ${rollback} ${no_faults} COPIES=3 INITIAL_VOTERS=2 EPOCHS=2 VOTER_CHANGES=1)
+set(rollback_and_rivals ${rollback} ${no_faults} COPIES=3 EPOCHS=3 VOTER_CHANGES=0)
+set(rollback_and_restarts
+    ${rollback} COPIES=3 EPOCHS=2 RESTARTS=2 DISK_FAULTS=0 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
+set(rollback_and_lost_disk
+    ${rollback} COPIES=3 EPOCHS=2 RESTARTS=0 DISK_FAULTS=1 VOTER_CHANGES=1 UNKNOWN_SWAPS=0)
+add_model_test(reconfiguration EtcdRollbackAndVoterChange ${rollback_and_change})
+add_model_test(reconfiguration EtcdRollbackAndRivalCandidates ${rollback_and_rivals})
+add_model_test(reconfiguration EtcdRollbackAndRestarts ${rollback_and_restarts})
+add_model_test(reconfiguration EtcdRollbackAndLostDisk ${rollback_and_lost_disk})
+add_model_test(reconfiguration LoggedMembershipWithDiskFault LOGS_MEMBERSHIP=1
+    WRITES=1 COPIES=3 EPOCHS=2 RESTARTS=0 DISK_FAULTS=1 VOTER_CHANGES=1 UNKNOWN_SWAPS=1)
+
+# Each weakening uses parameters with which the unweakened model passes, above or in that journal.
+set(WEAKEN_SKIP_MEMBERSHIP_LOG ${rollback_and_change})
+set(WEAKEN_SEAL_WITHOUT_QUORUM ${rollback_and_change})
+set(WEAKEN_FOLLOW_REUSED_EPOCH ${rollback_and_rivals})
+set(WEAKEN_IGNORE_LOGGED_EPOCH ${rollback_and_restarts})
+set(WEAKEN_TRUNCATE_WITHOUT_CONFIRMATION ${rollback_and_restarts})
+set(WEAKEN_ALLOW_DISK_AND_ETCD_ROLLBACK ${rollback_and_lost_disk})
+set(WEAKEN_IGNORE_UNKNOWN_ELECTION
+    ${rollback} COPIES=3 EPOCHS=3 RESTARTS=1 DISK_FAULTS=0 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
+set(WEAKEN_IGNORE_LATER_RECORD
+    ${rollback} ${no_faults} COPIES=4 EPOCHS=2 EPOCHS_BEFORE_ROLLBACK=1 VOTER_CHANGES=2)
+set(WEAKEN_IGNORE_PENDING_RECORD ${WEAKEN_IGNORE_LATER_RECORD})
+set(WEAKEN_CHANGE_WITHOUT_QUORUM ${WEAKEN_IGNORE_LATER_RECORD})
+set(WEAKEN_ACTIVATE_WITHOUT_QUORUM
+    ${rollback} COPIES=4 EPOCHS=2 RESTARTS=1 DISK_FAULTS=0 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
+set(WEAKEN_ACTIVATE_UNLOGGED_MEMBERS
+    ${rollback} ${no_faults} COPIES=4 EPOCHS=3 EPOCHS_BEFORE_ROLLBACK=2 VOTER_CHANGES=0)
+set(WEAKEN_SUCCEED_WITHOUT_READING ${rollback} SUCCESSIONS=1 COPIES=4 INITIAL_VOTERS=2
+    EPOCHS=2 EPOCHS_BEFORE_ROLLBACK=1 RESTARTS=0 DISK_FAULTS=1 VOTER_CHANGES=1 UNKNOWN_SWAPS=0)
+set(WEAKEN_REPLACE_UNCERTAIN_CHANGE ${rollback}
+    COPIES=4 INITIAL_VOTERS=4 EPOCHS=2 RESTARTS=0 DISK_FAULTS=0 VOTER_CHANGES=1 UNKNOWN_SWAPS=1)
 set(WEAKEN_SKIP_LEADER_SYNC
     COPIES=3 EPOCHS=2 RESTARTS=1 DISK_FAULTS=1 VOTER_CHANGES=2 UNKNOWN_SWAPS=1)
 set(WEAKEN_ACTIVATE_WITHOUT_HOLDER

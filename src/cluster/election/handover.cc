@@ -39,7 +39,9 @@ bool SampleLocalDisk(const CopyContext& context, const ShardRecord& record, cons
   const bool has_other_host = std::ranges::any_of(record.members, [&](const Member& member) {
     return member.is_voter && !ShareHost(*context.cluster.view(), member, context.self);
   });
-  return primary.IsLocalDiskLagging() ||
+  if (primary.IsLocalDiskLagging()) return true;
+  // The replicas' disks may be as full, and their nodes take longer than these timeouts to say so.
+  return !context.store.log().is_out_of_space() &&
          detector.blocked_time() >=
              (has_other_host ? kSlowDiskTimeout : kSharedHostSlowDiskTimeout);
 }

@@ -12,6 +12,8 @@
 namespace pinkv {
 namespace {
 
+constexpr Duration kChangeTimeout = 2 * kCaughtUpLag;
+
 std::string DescribeMembers(const ShardRecord& record) {
   std::vector<std::string> names;
   names.reserve(record.members.size());
@@ -29,6 +31,7 @@ MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metada
       metadata_(metadata),
       primary_(primary),
       start_time_(context.runtime.Now()),
+      version_(GetVersion(metadata.record())),
       scope_(context.runtime) {
   scope_.Spawn(ReconcileMembers());
   scope_.Spawn(RequestTakeovers(context, metadata, primary, is_transferring_primary_role));
@@ -47,19 +50,32 @@ Task<> MembershipManager::ReconcileMembers() {
 
 std::optional<ShardRecord> MembershipManager::PlanChange() const {
   const ShardRecord& record = metadata_.record();
-  if (record.epoch != primary_.epoch() || record.reserved_epoch != primary_.epoch()) return {};
-  // After an unknown outcome, rewriting the record unchanged fences the earlier swap.
-  if (GetReplicaVoters(record) != primary_.quorum().counted_voters() ||
-      primary_.has_pending_remote_voters()) {
-    return record;
-  }
-  ShardRecord next = PlanMembershipChange(record, metadata_.placement(), primary_.GetMemberHealth(),
-                                          *context_.cluster.view());
-  if (next == record || RemovesVoterTooEarly(next)) return {};
-  if (ReducesVotersToOneHost(*context_.cluster.view(), metadata_.placement(), record, next)) {
+  // An etcd that has lost writes may show an earlier version, or another primary of this epoch.
+  if (record.epoch != primary_.epoch() || record.reserved_epoch != primary_.epoch() ||
+      record.primary != context_.self.copy || GetVersion(record) < version_) {
     return {};
   }
-  return next;
+  if (uncertain_change_) {
+    return RebaseChange(uncertain_change_->base, uncertain_change_->next, record);
+  }
+  const ClusterView& view = *context_.cluster.view();
+  const MemberHealthMap health = primary_.GetMemberHealth();
+  ShardRecord next = PlanMembershipChange(record, metadata_.placement(), health, view);
+  if (next != record && (RemovesVoterTooEarly(next) ||
+                         ReducesVotersToOneHost(view, metadata_.placement(), record, next))) {
+    next = record;
+  }
+  if (!metadata_.IsMembershipLogged()) {
+    return next == record ? std::nullopt : std::optional(std::move(next));
+  }
+  next.witness = ChooseWitness(record, next, health);
+  if (next == record && !has_pending_log_record_ && !record.is_quorum_waived) return {};
+  const std::set<CopyId> connected_copies = primary_.ListConnectedCopies();
+  if (IsQuorum(GetConfiguration(next), connected_copies)) next.is_quorum_waived = false;
+  if ((next == record && !has_pending_log_record_) || !CheckQuorum(record, connected_copies)) {
+    return {};
+  }
+  return MakeLoggedRecord(record, std::move(next));
 }
 
 // The previous primary learns the outcome of its last writes from this epoch's record.
@@ -78,40 +94,57 @@ Task<Status> MembershipManager::ChangeMembers() {
   // uncounted until a later swap succeeds.
   CO_RETURN_IF_ERROR(co_await ProbeEtcdWrite(context_.metadata));
   CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
-  const std::optional<ShardRecord> next = PlanChange();
+  std::optional<ShardRecord> next = PlanChange();
   if (!next) co_return {};
+  const Change change{metadata_.record(), std::move(*next)};
   const Revision revision = metadata_.versioned_record().revision;
   const std::set<CopyId> previous_voters = primary_.quorum().counted_voters();
-  const std::set<CopyId> next_voters = GetReplicaVoters(*next);
-  const std::set<CopyId> pending_remote_voters = FindPendingRemoteVoters(*next);
 
-  std::set<CopyId> remaining_voters = previous_voters;
+  Status status = uncertain_change_ ? Status{} : co_await PrepareChange(change);
+  if (status) {
+    context_.runtime.ReachProbe("membership.swapping");
+    status = co_await metadata_.Swap(change.next, revision);
+    if (!status && status.error().code != ErrorCode::kConflict) uncertain_change_ = change;
+  }
+  if (status) {
+    uncertain_change_.reset();
+    has_pending_log_record_ = false;
+    version_ = GetVersion(change.next);
+    primary_.SetPendingRemoteVoters({});
+    primary_.SetCountedVoters(GetReplicaVoters(change.next));
+    LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(change.next));
+    context_.runtime.ReachProbe("membership.changed");
+  } else if (!uncertain_change_) {
+    primary_.SetPendingRemoteVoters({});
+    primary_.SetCountedVoters(previous_voters);
+  }
+  co_return status;
+}
+
+Task<Status> MembershipManager::PrepareChange(const Change& change) {
+  const std::set<CopyId> next_voters = GetReplicaVoters(change.next);
+  const std::set<CopyId> pending_remote_voters = FindPendingRemoteVoters(change.next);
+  std::set<CopyId> remaining_voters = primary_.quorum().counted_voters();
   const bool is_demotion =
       std::erase_if(remaining_voters, [&](CopyId copy) { return !next_voters.contains(copy); }) > 0;
   if (is_demotion || !pending_remote_voters.empty()) {
     primary_.SetPendingRemoteVoters(pending_remote_voters);
     primary_.SetCountedVoters(remaining_voters);
     if (is_demotion) context_.runtime.ReachProbe("membership.demoting");
-    if (const Status status = co_await WaitForCountedVoter(context_.store.commit_address());
-        !status) {
-      primary_.SetPendingRemoteVoters({});
-      primary_.SetCountedVoters(previous_voters);
-      co_return status;
-    }
+    CO_RETURN_IF_ERROR(co_await WaitForCountedVoter(context_.store.commit_address()));
   }
+  if (GetVersion(change.next) == GetVersion(change.base)) co_return {};  // Below format level 5.
+  co_return co_await LogChange(change);
+}
 
-  context_.runtime.ReachProbe("membership.swapping");
-  const Status status = co_await metadata_.Swap(*next, revision);
-  if (status) {
-    // Not after a conflict, whose cause may be an earlier swap with an unknown outcome.
-    primary_.SetPendingRemoteVoters({});
-    primary_.SetCountedVoters(next_voters);
-    LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(*next));
-    context_.runtime.ReachProbe("membership.changed");
-  } else if (status.error().code == ErrorCode::kConflict) {
-    primary_.SetCountedVoters(previous_voters);
+Task<Status> MembershipManager::LogChange(const Change& change) {
+  has_pending_log_record_ = true;
+  const LogAddress end = primary_.LogMembership(DescribeMembership(change.base, change.next));
+  primary_.FlushFeeds(kHeartbeatInterval);
+  const MonotonicTime deadline = context_.runtime.Now() + kChangeTimeout;
+  while (!primary_.CheckStoredOnQuorum(end) && co_await primary_.quorum_changed().Wait(deadline)) {
   }
-  co_return status;
+  co_return primary_.CheckStoredOnQuorum(end);
 }
 
 std::set<CopyId> MembershipManager::FindPendingRemoteVoters(const ShardRecord& next) const {
@@ -128,7 +161,7 @@ std::set<CopyId> MembershipManager::FindPendingRemoteVoters(const ShardRecord& n
 }
 
 Task<Status> MembershipManager::WaitForCountedVoter(LogAddress address) {
-  const MonotonicTime deadline = context_.runtime.Now() + 2 * kCaughtUpLag;
+  const MonotonicTime deadline = context_.runtime.Now() + kChangeTimeout;
   const Quorum& quorum = primary_.quorum();
   while ((primary_.has_pending_remote_voters() ? quorum.GetCommittableAddress()
                                                : quorum.GetReplicatedAddress()) < address) {

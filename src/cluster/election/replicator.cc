@@ -7,6 +7,7 @@
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/registration.h"
+#include "cluster/membership/succession.h"
 #include "cluster/membership/timeouts.h"
 #include "cluster/sync/full_sync.h"
 
@@ -170,11 +171,18 @@ ReplicationStatus Replicator::GetStatus() const {
     }
   }
   if (status.role != ServingRole::kNone) return status;
+  const ShardMetadata& metadata = role_manager_->metadata();
+  const auto membership = FindLoggedMembership(context_.store).value_or(std::nullopt);
+  if (membership && IsPending(metadata.record(), *membership)) {
+    status.pending_configuration = GetConfiguration(*membership);
+  }
   if (const auto& failure = context_.store.failure()) {
     status.detail = failure->message;
   } else if (primary != nullptr) {
     const bool is_replaying = primary->is_activated() && !context_.store.is_writing();
     status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
+    const Status quorum = CheckQuorum(metadata.record(), primary->ListConnectedCopies());
+    if (!quorum && metadata.IsMembershipLogged()) status.detail += ": " + quorum.error().message;
   } else if (full_sync_ && context_.store.state() == StoreState::kSeeding) {
     const std::string delay = full_sync_->DescribeDelay();
     status.detail = delay.empty() ? "full sync in progress" : "full sync: " + delay;
@@ -227,6 +235,7 @@ void Replicator::StartParticipating() {
   scope_.Spawn(context_.peers.Serve(PeerService::kMembership,
                                     std::bind_front(&Replicator::AnswerMembershipRequest, this)));
   scope_.Spawn(DetectFailures());
+  scope_.Spawn(SucceedClosedCopies(context_, role_manager_->metadata()));
 }
 
 Task<> Replicator::DetectFailures() {

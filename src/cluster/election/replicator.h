@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/membership/copy_context.h"
+#include "cluster/membership/logged_membership.h"
 #include "cluster/replication/reply_barriers.h"
 
 namespace pinkv {
@@ -31,6 +32,7 @@ struct ReplicationStatus {
   std::string detail;             // Why the copy does not serve.
   LatencyHistogram commit_waits;
   bool has_caught_up_since_restart = false;  // It has caught up since its last restart.
+  std::optional<VoterConfiguration> pending_configuration{};  // Its log has it, but not etcd.
 };
 
 class FullSync;

@@ -69,8 +69,9 @@ Task<Result<SealReply>> RoleManager::Seal(Epoch epoch) {
   context_.runtime.ReachProbe("failover.promised");
   co_await context_.store.WaitForLogMutations();
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
+  CO_ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
   co_return SealReply{standing_.has_caught_up_since_restart, context_.store.log().end(),
-                      context_.store.log().history()};
+                      context_.store.log().history(), std::move(membership)};
 }
 
 Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {
@@ -78,6 +79,12 @@ Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& con
   if (open.epoch == reserved_epoch_) {
     return MakeError(ErrorCode::kConflict, "epoch {} is reserved by {}", open.epoch,
                      context_.self.node);
+  }
+  ASSIGN_OR_RETURN(const auto membership, FindLoggedMembership(context_.store));
+  if (membership && membership->epoch == open.epoch &&
+      membership->election_id != open.election_id.value_or(0)) {
+    return MakeError(ErrorCode::kConflict, "the log on {} has epoch {} from another election",
+                     context_.self.node, open.epoch);
   }
   RaisePromise(open.epoch);
   candidate_deadline_ = {};
@@ -160,11 +167,11 @@ void RoleManager::StartElection(Task<> election) {
 }
 
 // The candidate holds the highest log of a complete seal, and with it every committed record.
-Primary& RoleManager::BecomePrimary() {
+Primary& RoleManager::BecomePrimary(const std::optional<LoggedMembership>& membership) {
   PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !primary_ && !replica_);
   standing_.has_caught_up_since_restart = true;
-  primary_ =
-      std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_, promised_epoch_);
+  primary_ = std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_,
+                                       promised_epoch_, membership);
   return *primary_;
 }
 

@@ -45,7 +45,8 @@ class RoleManager {
   // Lets a primary finish its outstanding replies, raises the promise and reports the log. Fails
   // with kConflict if the promise is higher.
   Task<Result<SealReply>> Seal(Epoch epoch);
-  // Replaces the current role by a replica. Fails with kConflict if the promise is higher.
+  // Replaces the current role by a replica. Fails with kConflict if the promise is higher, or if
+  // the log has that epoch from another election.
   Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
   Task<Status> WaitForReadIndex();
 
@@ -64,7 +65,7 @@ class RoleManager {
   bool is_electing() const { return !election_scope_.empty(); }
   // The steps of that election, in order.
   void RecordReservation(Epoch epoch) { reserved_epoch_ = epoch; }
-  Primary& BecomePrimary();
+  Primary& BecomePrimary(const std::optional<LoggedMembership>& membership);
   void ActivatePrimary(std::set<CopyId> voters);
 
   // Ends the role as primary, if held.

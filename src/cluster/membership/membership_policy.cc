@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "cluster/membership/seal_rule.h"
 #include "cluster/metadata/failure_domains.h"
@@ -135,6 +136,21 @@ ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& plac
     }
   }
   return record;
+}
+
+CopyId ChooseWitness(const ShardRecord& previous, const ShardRecord& next,
+                     const MemberHealthMap& health) {
+  if (GetReplicaVoters(next).size() != 1) return {};
+  const auto get_rank = [&](const Member& member) {
+    const Member* earlier = previous.FindMember(member.copy);
+    const MemberHealth member_health = GetHealth(health, member.copy);
+    return std::tuple(!member.is_voter && !IsSuperseded(next, member),
+                      member_health != MemberHealth::kFailing,
+                      member_health == MemberHealth::kCaughtUp, member.copy == previous.witness,
+                      earlier != nullptr && earlier->is_voter);
+  };
+  const Member& best = *std::ranges::max_element(next.members, {}, get_rank);
+  return std::get<0>(get_rank(best)) ? best.copy : CopyId{};
 }
 
 bool IsHandoverDue(const ShardRecord& record, const PlacementRecord& placement,

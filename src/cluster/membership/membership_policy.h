@@ -25,6 +25,11 @@ std::set<CopyId> GetReplicaVoters(const ShardRecord& record);
 ShardRecord PlanMembershipChange(ShardRecord record, const PlacementRecord& placement,
                                  const MemberHealthMap& health, const ClusterView& view = {});
 
+// The witness for `next`, which changes the roles of `previous`. Zero unless `next` has exactly two
+// voters and a learner that is not superseded.
+CopyId ChooseWitness(const ShardRecord& previous, const ShardRecord& next,
+                     const MemberHealthMap& health);
+
 // Whether `learner` replaces the primary within a host or zone that has no other voter. As a voter
 // it could commit with the primary alone, so the shard could not seal without that host or zone.
 bool ReplacesPrimaryInItsDomain(const ShardRecord& record, const PlacementRecord& placement,

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/trimmed_encoding.h"
-#include "cluster/metadata/records.h"
+#include "cluster/membership/logged_membership.h"
 #include "storage/store/store.h"
 
 namespace pinkv {
@@ -17,6 +17,9 @@ namespace pinkv {
 struct StreamOpen {
   Epoch epoch;
   Member primary;
+  std::optional<uint64_t> election_id{};  // If the epoch record has one.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };
 
 struct StreamAccept {
@@ -94,6 +97,9 @@ struct SealReply {
   bool has_caught_up_since_restart = false;
   LogPosition end;
   EpochHistory history;
+  std::optional<LoggedMembership> membership{};  // The newest in the log, committed or not.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<3>(output, *this); }
 };
 
 // Answered by LogChunk messages whose payloads are the batches of [begin, end).

@@ -85,7 +85,7 @@ std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candida
 
 ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
                                 const SealedMembers& sealed, const std::set<CopyId>& holders) {
-  PINKV_CHECK(!holders.empty() && !holders.contains(primary));
+  PINKV_CHECK(!holders.contains(primary));
   for (Member& member : record.members) {
     if (member.copy == primary || holders.contains(member.copy)) {
       member.is_voter = true;

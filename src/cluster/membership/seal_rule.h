@@ -34,7 +34,7 @@ Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
 std::set<CopyId> FindProvisionalVoters(const ShardRecord& record, CopyId candidate);
 
 // The configuration that activates `epoch`. `holders` are the other complete copies that have its
-// epoch record on disk; there is at least one.
+// epoch record on disk.
 ShardRecord MakeActivatedRecord(ShardRecord record, Epoch epoch, CopyId primary,
                                 const SealedMembers& sealed, const std::set<CopyId>& holders);
 

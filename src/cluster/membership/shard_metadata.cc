@@ -1,5 +1,9 @@
 #include "cluster/membership/shard_metadata.h"
 
+#include <algorithm>
+
+#include "base/serialization.h"
+
 namespace pinkv {
 namespace {
 
@@ -22,6 +26,24 @@ void KeepNewer(Versioned<ShardRecord>& known, const Versioned<ShardRecord>& obse
 // etcd treats a transaction without a write as a read.
 MetadataTransaction MakeReadBarrier() {
   return {.writes = {{std::string(kAbsentKey), std::nullopt}}};
+}
+
+Result<std::optional<LoggedMembership>> FindLoggedMembership(const Store& store) {
+  const auto property = store.FindNewestProperty(ShardPropertyKind::kMembership);
+  if (!property) return std::nullopt;
+  return Decode<LoggedMembership>(property->value);
+}
+
+Result<std::optional<LoggedMembership>> FindLoggedMembership(const ShardProperties& properties) {
+  const std::string* value = properties.Find(ShardPropertyKind::kMembership);
+  if (value == nullptr) return std::nullopt;
+  return Decode<LoggedMembership>(*value);
+}
+
+bool ShardMetadata::IsMembershipLogged() const {
+  return context_.cluster.view()->IsFormatLevel5Enabled() || !record().reservations.empty() ||
+         record().change_count > 0 ||
+         context_.store.FindNewestProperty(ShardPropertyKind::kMembership);
 }
 
 void ShardMetadata::MergeClusterView() {
@@ -54,10 +76,31 @@ Task<Status> ShardMetadata::ConfirmRecords() {
   co_return {};
 }
 
+Task<Status> ShardMetadata::ConfirmReservation(Reservation reservation) {
+  CO_RETURN_IF_ERROR(co_await Refresh());
+  if (std::ranges::count(record().reservations, reservation) == 0) {
+    co_return MakeError(ErrorCode::kConflict, "etcd no longer has the reservation of epoch {}",
+                        reservation.epoch);
+  }
+  co_return co_await ConfirmRecords();
+}
+
 Task<Status> ShardMetadata::Swap(ShardRecord record, Revision expected_revision) {
   CO_ASSIGN_OR_RETURN(const Revision revision,
                       co_await SwapRecord(context_.metadata, record, expected_revision));
   KeepNewer(record_, {std::move(record), revision});
+  co_return {};
+}
+
+Task<Status> ShardMetadata::ReportRollback(LoggedMembership membership) {
+  CO_RETURN_IF_ERROR(co_await Refresh());
+  const std::optional<std::string> evidence = FindRollbackEvidence(record(), membership);
+  if (!evidence) co_return {};
+  MetadataTransaction transaction{
+      .writes = {{std::string(kRollbackReportKey),
+                  fmt::format("node {} reports: {}", context_.self.node, *evidence)}}};
+  RequireUnchanged(transaction, record_);
+  CO_RETURN_IF_ERROR(co_await context_.metadata.Commit(std::move(transaction)));
   co_return {};
 }
 

@@ -1,12 +1,19 @@
 // The newest ShardRecord and PlacementRecord that one copy knows, from the watch or its own calls.
 #pragma once
 
+#include <optional>
+
 #include "cluster/membership/copy_context.h"
+#include "cluster/membership/logged_membership.h"
 
 namespace pinkv {
 
 // A transaction that passes through etcd's log without creating a revision.
 MetadataTransaction MakeReadBarrier();
+
+// The newest membership record in the log of `store`, committed or not. Reads no disk.
+Result<std::optional<LoggedMembership>> FindLoggedMembership(const Store& store);
+Result<std::optional<LoggedMembership>> FindLoggedMembership(const ShardProperties& properties);
 
 class ShardMetadata {
  public:
@@ -17,6 +24,9 @@ class ShardMetadata {
   const ShardRecord& record() const { return record_.record; }
   const PlacementRecord& placement() const { return placement_.record; }
 
+  // Whether format level 5 has begun, which another copy may have learned before this node.
+  bool IsMembershipLogged() const;
+
   // Takes newer records from the node's view.
   void MergeClusterView();
   // Linearizable: afterwards both records are at least as new as etcd's were at the call.
@@ -24,8 +34,15 @@ class ShardMetadata {
   // Fails with kConflict unless both records are current. Unlike a read, this passes through etcd's
   // log, so a deposed etcd primary cannot answer it. See journal/volatile-promise.md.
   Task<Status> ConfirmRecords();
+  // Fails unless etcd still has `reservation`. A candidate requires that before it discards any
+  // copy's records: a voter that restarts under an etcd which has lost the reservation forgets its
+  // promise, and may have committed them.
+  Task<Status> ConfirmReservation(Reservation reservation);
   // Compare-and-swap, with the outcomes of MetadataStore::Commit.
   Task<Status> Swap(ShardRecord record, Revision expected_revision);
+  // Writes kRollbackReportKey, which stops the cluster, if `membership` is evidence against the
+  // record that etcd confirms now. A deposed etcd leader cannot cause that.
+  Task<Status> ReportRollback(LoggedMembership membership);
 
  private:
   CopyContext& context_;

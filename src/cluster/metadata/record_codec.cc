@@ -65,24 +65,31 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reservation, epoch, election_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)
 
 // The other fields are absent in the records of older versions.
 #define PINKV_REQUIRED_SHARD_FIELDS \
   id, initial_slots, epoch, primary, members, reserved_epoch, reserved_by
+// Each of these is omitted while it has its default value.
+#define PINKV_OPTIONAL_SHARD_FIELDS                                                         \
+  rebuilt_epoch, missing_copy_count, change_count, witness, reservations, is_quorum_waived, \
+      successions, abandoned_copies
+#define PINKV_JSON_TO_UNLESS_DEFAULT(field) \
+  if (nlohmann_json_t.field != nlohmann_json_default_obj.field) NLOHMANN_JSON_TO(field)
 void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_SHARD_FIELDS, recovery_epoch)
-  if (nlohmann_json_t.rebuilt_epoch == Epoch{}) return;
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, rebuilt_epoch, missing_copy_count)
+  const ShardRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(PINKV_JSON_TO_UNLESS_DEFAULT, PINKV_OPTIONAL_SHARD_FIELDS)
 }
 void from_json(const Json& nlohmann_json_j, ShardRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_SHARD_FIELDS)
-  nlohmann_json_t.recovery_epoch = nlohmann_json_j.value("recovery_epoch", Epoch{});
-  nlohmann_json_t.rebuilt_epoch = nlohmann_json_j.value("rebuilt_epoch", Epoch{});
-  nlohmann_json_t.missing_copy_count = nlohmann_json_j.value("missing_copy_count", uint32_t{0});
+  const ShardRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, recovery_epoch, PINKV_OPTIONAL_SHARD_FIELDS)
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryChoice, shard_epoch, node, end_epoch, end_address,
-                                   is_damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryChoice, shard_epoch, node, end_epoch,
+                                                end_address, is_damaged, is_lossless)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UncertainHandoff, operation_id, target, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveryRecord, id, recovery_epoch, choice,
                                                 absent_nodes, other_closed_copies,

@@ -87,6 +87,22 @@ struct Member {
   PeerAddress GetPeerAddress() const { return {copy, {host, peer_port}}; }
 };
 
+// An attempt to become primary. An etcd that has lost writes reuses epochs, but not these ids.
+struct Reservation {
+  Epoch epoch;
+  uint64_t election_id = 0;
+
+  bool operator==(const Reservation&) const = default;
+};
+
+// `copy` counts for quorums in place of `predecessor`, a closed copy on its node.
+struct Succession {
+  CopyId copy;
+  CopyId predecessor;
+
+  bool operator==(const Succession&) const = default;
+};
+
 // A shard's active configuration and highest reserved epoch. After its creation only the shard's
 // own copies and `pinkv recover-shard` write it, by compare-and-swap.
 struct ShardRecord {
@@ -101,6 +117,14 @@ struct ShardRecord {
   // The epoch that `pinkv recover-etcd` wrote, and how many of the shard's copies it had to omit.
   Epoch rebuilt_epoch{};
   uint32_t missing_copy_count = 0;
+  // The remaining fields require format level 5. See membership/logged_membership.h.
+  uint32_t change_count = 0;  // The logged membership changes in `epoch`.
+  CopyId witness{};           // A learner that counts for quorums while there are only two voters.
+  std::vector<Reservation> reservations{};  // That of `epoch`, and the later ones.
+  std::vector<Succession> successions{};
+  bool is_quorum_waived = false;  // By `pinkv recover-shard`, until the members have one again.
+  // The members at the time of an accepted data loss that have not become voters again.
+  std::vector<CopyId> abandoned_copies{};
 
   bool operator==(const ShardRecord&) const = default;
   const Member* FindMember(CopyId copy) const {
@@ -120,6 +144,7 @@ struct RecoveryChoice {
   Epoch end_epoch;
   LogAddress end_address;
   bool is_damaged = false;
+  bool is_lossless = false;  // The recovery only waives the quorum.
 };
 
 // What the closed copies on other nodes may add to the survivor of a `pinkv recover-shard`.

@@ -264,11 +264,18 @@ UncertainHandoff MakeHandoffToUnknownTarget(const ClusterRecord& cluster, ShardI
   return {cluster.recovery_count * kOperationIdGap, source, SlotSet::All()};
 }
 
-}  // namespace
+// The record of an epoch that no election has begun, so no log describes it.
+void ClearLoggedState(ShardRecord& shard) {
+  shard.change_count = 0;
+  shard.witness = {};
+  shard.reservations.clear();
+  shard.successions.clear();
+  shard.is_quorum_waived = false;
+}
 
-Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
-                                   const RecoverySurvivor& survivor,
-                                   std::span<const std::string> unreachable_nodes) {
+Result<PlanStep> ReplaceUnreachableNodes(const ClusterView& view, ShardId id,
+                                         const std::string& survivor_node,
+                                         std::span<const std::string> unreachable_nodes) {
   const auto is_unreachable = [&](const std::string& node) {
     return std::ranges::count(unreachable_nodes, node) > 0;
   };
@@ -286,17 +293,40 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   // The selector skips a node that is being replaced.
   if (const auto unreachable = std::ranges::find_if(nodes, is_unreachable);
       unreachable != nodes.end() && lacks_running_node() &&
-      !placement.record.HasNode(survivor.node)) {
-    *unreachable = survivor.node;
+      !placement.record.HasNode(survivor_node)) {
+    *unreachable = survivor_node;
   }
   if (lacks_running_node()) {
     return MakeError(ErrorCode::kUnavailable, "shard {} requires a second running node; add one",
                      id);
   }
+  PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
+  AddSwap(step.transaction, placement.record, placement.revision);
+  return step;
+}
+
+}  // namespace
+
+Result<PlanStep> PlanQuorumWaiver(const ClusterView& view, ShardId id,
+                                  const std::string& survivor_node,
+                                  std::span<const std::string> unreachable_nodes) {
+  ASSIGN_OR_RETURN(PlanStep step,
+                   ReplaceUnreachableNodes(view, id, survivor_node, unreachable_nodes));
+  Versioned<ShardRecord> shard = view.shards.at(id);
+  shard.record.is_quorum_waived = true;
+  AddSwap(step.transaction, shard.record, shard.revision);
+  return step;
+}
+
+Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
+                                   const RecoverySurvivor& survivor,
+                                   std::span<const std::string> unreachable_nodes) {
+  ASSIGN_OR_RETURN(PlanStep step,
+                   ReplaceUnreachableNodes(view, id, survivor.node, unreachable_nodes));
   Versioned<ShardRecord> shard = view.shards.at(id);
   std::vector<Member>& members = shard.record.members;
   std::erase_if(members, [&](const Member& member) {
-    return is_unreachable(member.node) || member.client_port == 0 ||
+    return std::ranges::count(unreachable_nodes, member.node) > 0 || member.client_port == 0 ||
            (!survivor.is_open && member.node == survivor.node);
   });
   if (shard.record.FindMember(survivor.copy) == nullptr) {
@@ -307,9 +337,8 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   shard.record.primary = shard.record.reserved_by = survivor.copy;
   // The new epoch deposes the old primary and fences an election in progress.
   shard.record.epoch = shard.record.recovery_epoch = {++shard.record.reserved_epoch.value};
-  PlanStep step{.description = fmt::format("shard {} is placed on {}", id, fmt::join(nodes, ", "))};
+  ClearLoggedState(shard.record);
   AddSwap(step.transaction, shard.record, shard.revision);
-  AddSwap(step.transaction, placement.record, placement.revision);
   const RecoveryRecord recovery{
       .id = id,
       .recovery_epoch = shard.record.recovery_epoch,
@@ -402,6 +431,7 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     RETURN_IF_ERROR(CheckExportsCoverShard(view, shard.record, exports, missing_nodes));
     diverged_nodes[id] = FindDivergedNodes(records, shard.record, exports);
     (shards[id] = shard.record).members.clear();
+    ClearLoggedState(shards[id]);
     if (HasOnlyIncompleteVoters(view, id, exports, diverged_nodes[id])) {
       voterless_shards.insert(id);
     }

@@ -24,6 +24,12 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
                                    const RecoverySurvivor& survivor,
                                    std::span<const std::string> unreachable_nodes);
 
+// Lets the reachable members, which can seal, change the membership without a quorum of the others,
+// and replaces `unreachable_nodes` in the placement. No write is lost.
+Result<PlanStep> PlanQuorumWaiver(const ClusterView& view, ShardId id,
+                                  const std::string& survivor_node,
+                                  std::span<const std::string> unreachable_nodes);
+
 // The migrations out of shard `id` whose target may have activated slots without publishing them.
 std::vector<UncertainHandoff> FindUncertainHandoffs(const ClusterView& view, ShardId id);
 // Whether `operation` is a migration whose target may own slots that the routes do not show.

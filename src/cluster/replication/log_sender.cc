@@ -76,12 +76,16 @@ Task<Status> LogSender::StreamOnce() {
 Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& connection) {
   CO_ASSIGN_OR_RETURN(connection,
                       co_await primary_.context.peers.Connect(replica_, PeerService::kLogStream));
-  connection->Send(StreamOpen{primary_.epoch, primary_.context.self});
+  connection->Send(StreamOpen{primary_.epoch, primary_.context.self, primary_.election_id});
   CO_ASSIGN_OR_RETURN(const auto accept, co_await connection->Receive<StreamAccept>());
 
   const RecordLog& log = store_.log();
   if (accept.history) {
     const LogAddress common = FindCommonPrefix(log.history(), *accept.history);
+    if (common < accept.history->end && !primary_.is_activated && primary_.election_id) {
+      CO_RETURN_IF_ERROR(
+          co_await primary_.metadata.ConfirmReservation({primary_.epoch, *primary_.election_id}));
+    }
     if (common >= log.first_streamable_address()) {
       connection->Send(StreamStart{common, log.end().address});
       co_return common;

@@ -4,8 +4,8 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/membership/copy_context.h"
 #include "cluster/membership/messages.h"
+#include "cluster/membership/shard_metadata.h"
 #include "cluster/replication/log_stream_scheduler.h"
 #include "cluster/replication/quorum.h"
 #include "cluster/replication/round_trip_meter.h"
@@ -18,7 +18,9 @@ struct PrimaryState {
   uint64_t RequestRound();
 
   CopyContext& context;
+  ShardMetadata& metadata;
   Epoch epoch;
+  std::optional<uint64_t> election_id;  // If the epoch record has one.
   // Notified when there may be something to send.
   Notifier has_output;
   Notifier round_requested;

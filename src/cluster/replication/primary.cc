@@ -1,5 +1,6 @@
 #include "cluster/replication/primary.h"
 
+#include "base/serialization.h"
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/log_copy.h"
@@ -11,11 +12,18 @@ namespace {
 
 constexpr Duration kMinAssignmentInterval = 1s;
 
+std::vector<PropertyUpdate> MakeUpdates(const std::optional<LoggedMembership>& membership) {
+  if (!membership) return {};
+  return {{{ShardPropertyKind::kMembership, ""}, Encode(*membership)}};
+}
+
 }  // namespace
 
-Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
-                 Notifier& role_changed, Epoch epoch)
+Primary::Primary(CopyContext& context, ShardMetadata& metadata, ReplyBarriers& barriers,
+                 Notifier& role_changed, Epoch epoch,
+                 const std::optional<LoggedMembership>& membership)
     : state_{.context = context,
+             .metadata = metadata,
              .epoch = epoch,
              .has_output = Notifier(context.runtime),
              .round_requested = Notifier(context.runtime),
@@ -27,7 +35,8 @@ Primary::Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarri
       role_changed_(role_changed),
       quorum_changed_(context.runtime),
       scope_(context.runtime) {
-  store_.AppendEpochRecord(epoch);
+  if (membership) state_.election_id = membership->election_id;
+  store_.AppendEpochRecord(epoch, MakeUpdates(membership));
   epoch_record_end_ = store_.log().end().address;
   barriers_.BeginEpoch(epoch);
   scope_.Spawn(WatchStore());
@@ -45,6 +54,31 @@ Primary::~Primary() {
 std::set<CopyId> Primary::ListReplicasWithEpochRecord() const {
   if (store_.log().durable_address() < epoch_record_end_) return {};
   return state_.quorum.FindHolders(epoch_record_end_);
+}
+
+Status Primary::CheckStoredOnQuorum(LogAddress address) const {
+  if (store_.log().durable_address() < address) {
+    return MakeError(ErrorCode::kUnavailable, "the local log is not durable through address {}",
+                     address);
+  }
+  std::set<CopyId> copies = state_.quorum.FindHolders(address);
+  copies.insert(state_.context.self.copy);
+  return CheckQuorum(metadata_.record(), copies);
+}
+
+std::set<CopyId> Primary::ListConnectedCopies() const {
+  std::set<CopyId> copies = state_.quorum.FindHolders(LogAddress{});
+  copies.insert(state_.context.self.copy);
+  return copies;
+}
+
+LogAddress Primary::LogMembership(const LoggedMembership& membership) {
+  if (const auto newest = store_.FindNewestProperty(ShardPropertyKind::kMembership)) {
+    const Result<LoggedMembership> logged = Decode<LoggedMembership>(newest->value);
+    if (logged && IsSameChange(*logged, membership)) return newest->end.address;
+  }
+  state_.context.runtime.ReachProbe("membership.logging");
+  return store_.AppendProperties(MakeUpdates(membership));
 }
 
 void Primary::Activate(std::set<CopyId> voters) {

@@ -22,10 +22,10 @@ namespace pinkv {
 
 class Primary {
  public:
-  // Appends the epoch record and streams the log to every member. Notifies `role_changed` when
-  // is_serving() changes.
-  Primary(CopyContext& context, const ShardMetadata& metadata, ReplyBarriers& barriers,
-          Notifier& role_changed, Epoch epoch);
+  // Appends the epoch record, with `membership` if there is one, and streams the log to every
+  // member. Notifies `role_changed` when is_serving() changes.
+  Primary(CopyContext& context, ShardMetadata& metadata, ReplyBarriers& barriers,
+          Notifier& role_changed, Epoch epoch, const std::optional<LoggedMembership>& membership);
   ~Primary();
 
   Epoch epoch() const { return state_.epoch; }
@@ -38,6 +38,14 @@ class Primary {
 
   // The other complete copies that have the epoch record on disk. Empty until this copy has too.
   std::set<CopyId> ListReplicasWithEpochRecord() const;
+  // Succeeds if this copy has the log on disk through `address`, and is a quorum of the current
+  // record together with the complete copies that have it too.
+  Status CheckStoredOnQuorum(LogAddress address) const;
+  // This copy, and the complete ones that follow it now.
+  std::set<CopyId> ListConnectedCopies() const;
+  // Appends `membership`, unless the log has that change already. Returns an address that covers
+  // it.
+  LogAddress LogMembership(const LoggedMembership& membership);
   // Called once etcd holds this epoch as active, with its other voters. It may be called before
   // that too, with provisional voters that have the epoch record.
   void Activate(std::set<CopyId> voters);

@@ -35,6 +35,7 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                               .is_complete = copy.store.state() == StoreState::kComplete},
                     .followers = std::move(replication.replicas),
                     .request_count = copy.request_count,
+                    .pending_configuration = std::move(replication.pending_configuration),
                     .commit_waits = replication.commit_waits};
   for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {
     report.leases.push_back({lease.holder, lease.is_checkpoint_lease ? "checkpoint" : "log",

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,7 +54,8 @@ struct CopyReport {
       -1;  // The time since it was opened with its data; -1 if it was opened empty.
   // The age of the oldest connection of a client that has named its library; -1 if there is none.
   int64_t library_client_ms = -1;
-  LatencyHistogram commit_waits;  // Not in the JSON form.
+  std::optional<VoterConfiguration> pending_configuration{};  // Only unless it serves.
+  LatencyHistogram commit_waits;                              // Not in the JSON form.
 };
 
 struct NodeReport {
@@ -77,6 +79,7 @@ void to_json(Json& output, Severity severity);
 void from_json(const Json& input, Severity& severity);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConditionReport, name, shard, severity, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicationStatus::Replica, copy, is_caught_up, lag_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterConfiguration, primary, replica_voters, witness)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, address, pinned_bytes,
                                                 idle_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, applied_address,
@@ -86,7 +89,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, appl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
                                                 has_caught_up_since_restart, epoch, detail, store,
                                                 followers, leases, request_count, reopened_ms,
-                                                library_client_ms)
+                                                library_client_ms, pending_configuration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/logging.h"
-#include "cluster/membership/seal_rule.h"
+#include "cluster/membership/logged_membership.h"
 #include "cluster/placement/recovery.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/operation_requests.h"
@@ -49,28 +49,47 @@ const CopyReport* FindMemberReport(const NodeReports& reports, const Member& mem
   return copy == report->second->copies.end() ? nullptr : &*copy;
 }
 
-// Fails if the shard can recover without losing data.
-Result<std::vector<Candidate>> ListOpenCandidates(const ShardRecord& shard,
-                                                  const NodeReports& reports) {
-  SealedMembers reachable_voters;
-  bool has_complete_voter = false;
+// The nodes of the members whose copies are unreachable or not open.
+std::set<std::string> ListAbsentNodes(const ShardRecord& shard, const NodeReports& reports) {
+  std::set<std::string> nodes;
+  for (const Member& member : shard.members) {
+    if (FindMemberReport(reports, member) == nullptr) nodes.insert(member.node);
+  }
+  return nodes;
+}
+
+// What the reachable members of a shard report.
+struct OpenCopies {
   std::vector<Candidate> candidates;
+  bool can_seal = false;   // They have every acknowledged write.
+  bool can_elect = false;  // They are a quorum too.
+};
+
+OpenCopies InspectOpenCopies(const ClusterView& view, const ShardRecord& shard,
+                             const NodeReports& reports) {
+  OpenCopies copies;
+  SealedMembers members;
+  SealedMembers voters;
+  std::vector<VoterConfiguration> pending;
+  bool has_complete_voter = false;
+  bool has_serving_primary = false;
   for (const Member& member : shard.members) {
     const CopyReport* copy = FindMemberReport(reports, member);
     if (copy == nullptr) continue;
-    if (member.is_voter) reachable_voters[member.copy] = copy->has_caught_up_since_restart;
+    members[member.copy] = copy->has_caught_up_since_restart;
+    if (member.is_voter) voters[member.copy] = copy->has_caught_up_since_restart;
+    if (copy->pending_configuration) pending.push_back(*copy->pending_configuration);
+    has_serving_primary |= copy->is_primary;
     if (!copy->store.is_complete) continue;
     has_complete_voter |= member.is_voter;
-    candidates.push_back(
+    copies.candidates.push_back(
         {member.node, copy->id, copy->store.end_epoch, copy->store.end_address, false, ""});
   }
-  if (has_complete_voter && CheckSealRule(shard, reachable_voters)) {
-    return MakeError(ErrorCode::kConflict,
-                     "shard {} can seal, so it needs no recovery; to replace its unreachable "
-                     "copies, use replace-node or drain-node",
-                     shard.id);
-  }
-  return candidates;
+  copies.can_seal = has_complete_voter && CheckSealRule(shard, voters);
+  copies.can_elect =
+      copies.can_seal && (has_serving_primary ||
+                          CheckElectionRule(shard, members, view.IsFormatLevel5Enabled(), pending));
+  return copies;
 }
 
 // Skipping a node that does not answer could abandon the best copy.
@@ -139,10 +158,7 @@ OtherClosedCopies ClassifyOtherClosedCopies(std::span<const Candidate> candidate
 // The first of `candidates` is the survivor.
 std::string DescribeLoss(const ShardRecord& shard, const NodeReports& reports,
                          std::span<const Candidate> candidates) {
-  std::set<std::string> abandoned_nodes;
-  for (const Member& member : shard.members) {
-    if (FindMemberReport(reports, member) == nullptr) abandoned_nodes.insert(member.node);
-  }
+  const std::set<std::string> abandoned_nodes = ListAbsentNodes(shard, reports);
   std::string text =
       fmt::format("shard {} restarts from its {}. Acknowledged writes after that address", shard.id,
                   DescribeCandidate(candidates.front()));
@@ -218,38 +234,71 @@ std::string DescribeMigrationLoss(const ClusterView& view, ShardId shard, const 
   return text;
 }
 
+struct RecoveryPlan {
+  RecoveryChoice choice;
+  std::string survivor_description;
+  std::string description;
+  PlanStep step;
+};
+
 // The operator has accepted the loss that the last dry run described. Its copy may be silent now.
-Status CheckChoice(const std::optional<RecoveryChoice>& named, const Candidate& survivor,
-                   const ShardRecord& shard, const ShardRecoveryRequest& request) {
-  if (!named || named->shard_epoch != shard.epoch ||
+Status CheckChoice(const std::optional<RecoveryChoice>& named, const RecoveryPlan& plan,
+                   const ShardRecoveryRequest& request) {
+  const RecoveryChoice& choice = plan.choice;
+  if (!named || named->shard_epoch != choice.shard_epoch ||
       request.source_node.value_or(named->node) != named->node) {
     return {};
   }
-  if (std::pair(survivor.end_epoch, survivor.end_address) >=
-          std::pair(named->end_epoch, named->end_address) &&
-      (!survivor.is_damaged || (named->is_damaged && survivor.node == named->node))) {
+  if (choice.is_lossless ||
+      (!named->is_lossless &&
+       std::pair(choice.end_epoch, choice.end_address) >=
+           std::pair(named->end_epoch, named->end_address) &&
+       (!choice.is_damaged || (named->is_damaged && choice.node == named->node)))) {
     return {};
   }
   return MakeError(ErrorCode::kAborted,
                    "nothing was changed: the last dry run named the copy on {}, whose log ends at "
                    "address {} of epoch {}, but the choice is now the {}. Try again once {} "
                    "answers, or repeat the dry run to see the new loss",
-                   named->node, named->end_address, named->end_epoch, DescribeCandidate(survivor),
+                   named->node, named->end_address, named->end_epoch, plan.survivor_description,
                    named->node);
 }
 
-// Returns nullopt if a record has changed meanwhile.
-Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
-                                                         ShardRecoveryRequest request) {
-  const auto view = loop.cluster.view();
-  if (!view->placements.contains(request.shard)) {
-    co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
-  }
-  const ShardRecord& shard = view->shards.at(request.shard).record;
+// For members that can seal, but lack a quorum.
+Result<RecoveryPlan> PlanLosslessRecovery(const ClusterView& view, const ShardRecord& shard,
+                                          const NodeReports& reports,
+                                          std::span<const Candidate> candidates) {
+  const Candidate& survivor = *std::ranges::max_element(candidates, {}, [&](const Candidate& copy) {
+    return std::tuple(shard.FindMember(copy.id)->is_voter, copy.end_epoch, copy.end_address);
+  });
+  ASSIGN_OR_RETURN(PlanStep step,
+                   PlanQuorumWaiver(view, shard.id, survivor.node, ListUnreachableNodes(reports)));
+  return RecoveryPlan{
+      .choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
+                 /*is_damaged=*/false, /*is_lossless=*/true},
+      .survivor_description = DescribeCandidate(survivor),
+      .description = fmt::format(
+          "shard {} continues from its {}, without a quorum of its members. That loses no "
+          "acknowledged write, unless etcd has been rolled back or restored. The copies on {} "
+          "could then elect a second primary, so they must never meet an older etcd",
+          shard.id, DescribeCandidate(survivor), fmt::join(ListAbsentNodes(shard, reports), ", ")),
+      .step = std::move(step)};
+}
+
+Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
+                                        const ShardRecoveryRequest& request) {
+  const ShardRecord& shard = view.shards.at(request.shard).record;
   const NodeReports reports =
-      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
-  CO_ASSIGN_OR_RETURN(std::vector<Candidate> candidates, ListOpenCandidates(shard, reports));
-  CO_RETURN_IF_ERROR(co_await AddRetainedCandidates(loop, *view, shard.id, reports, candidates));
+      co_await FetchNodeReports(loop.runtime, view, loop.GetNodeCredentials());
+  auto [candidates, can_seal, can_elect] = InspectOpenCopies(view, shard, reports);
+  if (can_elect) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "shard {} can seal, so it needs no recovery; to replace its unreachable "
+                        "copies, use replace-node or drain-node",
+                        shard.id);
+  }
+  if (can_seal) co_return PlanLosslessRecovery(view, shard, reports, candidates);
+  CO_RETURN_IF_ERROR(co_await AddRetainedCandidates(loop, view, shard.id, reports, candidates));
   const auto is_eligible = [&](const Candidate& copy) {
     return copy.node == request.source_node.value_or(copy.node);
   };
@@ -267,7 +316,7 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
     survivor.held_slots = co_await FetchHeldSlots(loop, *shard.FindMember(survivor.id));
   }
   const SlotSet endangered_slots =
-      FindEndangeredSlots(*view, shard.id, survivor.held_slots, ListServingShards(reports));
+      FindEndangeredSlots(view, shard.id, survivor.held_slots, ListServingShards(reports));
   // Under a new id the node salvages the copy, and retains the original.
   const OtherClosedCopies other_copies = ClassifyOtherClosedCopies(candidates);
   const bool is_salvaged =
@@ -275,24 +324,38 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;
   CO_ASSIGN_OR_RETURN(
       PlanStep step,
-      PlanShardRecovery(*view, shard.id,
+      PlanShardRecovery(view, shard.id,
                         {id, survivor.node, survivor.path.empty() && !is_salvaged, other_copies},
                         ListUnreachableNodes(reports)));
-  const std::string description =
-      DescribeLoss(shard, reports, candidates) +
-      DescribeMigrationLoss(*view, shard.id, survivor, endangered_slots);
-  CO_ASSIGN_OR_RETURN(auto recovery,
-                      co_await FetchRecordOr(*loop.metadata, RecoveryRecord{.id = shard.id}));
-  if (request.accepts_data_loss) {
-    CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, survivor, shard, request));
-    RequireUnchanged(step.transaction, recovery);
-  } else {
-    recovery.record.choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
-                              survivor.is_damaged};
-    step.transaction = {};
-    AddSwap(step.transaction, recovery.record, recovery.revision);
+  co_return RecoveryPlan{
+      .choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
+                 survivor.is_damaged},
+      .survivor_description = DescribeCandidate(survivor),
+      .description = DescribeLoss(shard, reports, candidates) +
+                     DescribeMigrationLoss(view, shard.id, survivor, endangered_slots),
+      .step = std::move(step)};
+}
+
+// Returns nullopt if a record has changed meanwhile.
+Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
+                                                         ShardRecoveryRequest request) {
+  const auto view = loop.cluster.view();
+  if (!view->placements.contains(request.shard)) {
+    co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
   }
-  const auto committed = co_await loop.metadata->Commit(std::move(step.transaction));
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await PlanRecovery(loop, *view, request));
+  CO_ASSIGN_OR_RETURN(auto recovery,
+                      co_await FetchRecordOr(*loop.metadata, RecoveryRecord{.id = request.shard}));
+  MetadataTransaction transaction;
+  if (request.accepts_data_loss) {
+    CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, plan, request));
+    transaction = std::move(plan.step.transaction);
+    RequireUnchanged(transaction, recovery);
+  } else {
+    recovery.record.choice = plan.choice;
+    AddSwap(transaction, recovery.record, recovery.revision);
+  }
+  const auto committed = co_await loop.metadata->Commit(std::move(transaction));
   if (!committed && committed.error().code == ErrorCode::kConflict) co_return std::nullopt;
   if (!committed && request.accepts_data_loss) {
     co_return MakeError(committed.error().code,
@@ -302,10 +365,10 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   CO_RETURN_IF_ERROR(committed);
   if (!request.accepts_data_loss) {
     co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
-                        description);
+                        plan.description);
   }
-  LogWarning("{}; {}", description, step.description);
-  co_return description;
+  LogWarning("{}; {}", plan.description, plan.step.description);
+  co_return plan.description;
 }
 
 Task<Result<std::string>> DescribeCopiesOnControlLoop(NodeLoop& loop, ShardId shard) {

@@ -8,6 +8,8 @@
 
 #include "base/serialization.h"
 #include "runtime/async/state_file.h"
+#include "storage/log/log_recovery.h"
+#include "storage/store/shard_change.h"
 
 namespace pinkv {
 namespace {
@@ -78,6 +80,26 @@ Task<Result<CopyManifest>> ReadCopyManifest(Runtime& runtime, std::string path,
     copy.metadata = std::move(parts.metadata);
   }
   co_return copy;
+}
+
+Task<Result<ClosedLog>> ReadClosedLog(Runtime& runtime, BackgroundScheduler& scheduler,
+                                      std::string path) {
+  CO_ASSIGN_OR_RETURN(const Manifest manifest,
+                      co_await ReadManifestFile(runtime, path, kManifestName));
+  if (manifest.state != StoreState::kComplete) {
+    co_return MakeError(ErrorCode::kNotFound, "{} has no checkpoint", path);
+  }
+  CO_ASSIGN_OR_RETURN(CheckpointMetadata metadata, ReadCheckpointMetadata(manifest.checkpoint));
+  CO_ASSIGN_OR_RETURN(const auto files,
+                      co_await FileRegistry::Open(runtime, scheduler, path, OpenMode::kReadOnly));
+  CO_ASSIGN_OR_RETURN(const RecoveredLog log,
+                      co_await RecoverLog(*files, manifest.log_id, std::move(metadata.cut)));
+  ClosedLog closed{log.end.position, metadata.properties.value_or(ShardProperties{})};
+  for (const ControlBatch& batch : log.control_batches) {
+    CO_ASSIGN_OR_RETURN(const ShardChange change, ReadShardChange({.records = batch.records}));
+    if (change.property_updates) closed.properties.Apply(*change.property_updates);
+  }
+  co_return closed;
 }
 
 }  // namespace pinkv

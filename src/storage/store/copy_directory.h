@@ -46,4 +46,14 @@ struct CopyManifest {
 Task<Result<CopyManifest>> ReadCopyManifest(Runtime& runtime, std::string path,
                                             const KeyHasher& hasher);
 
+struct ClosedLog {
+  LogPosition end;
+  ShardProperties properties;  // As of `end`, committed or not.
+};
+
+// Verifies the manifest in `path` and the log after its cut, and fails where Store::Open would for
+// them. Fails with kNotFound unless the copy is complete. Needs no hash seed.
+Task<Result<ClosedLog>> ReadClosedLog(Runtime& runtime, BackgroundScheduler& scheduler,
+                                      std::string path);
+
 }  // namespace pinkv

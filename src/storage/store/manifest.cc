@@ -43,6 +43,11 @@ Checkpoint AssembleCheckpoint(CheckpointParts parts, const KeyHasher& hasher) {
   return checkpoint;
 }
 
+Result<CheckpointMetadata> ReadCheckpointMetadata(const StoredCheckpoint& checkpoint) {
+  ASSIGN_OR_RETURN(EncodedMetadata encoded, DecodeMetadata(checkpoint.metadata));
+  return std::move(encoded.shard);
+}
+
 Result<CheckpointParts> SplitCheckpoint(const Checkpoint& checkpoint, const KeyHasher& hasher) {
   ASSIGN_OR_RETURN(EncodedMetadata encoded, DecodeMetadata(checkpoint.metadata));
   if (encoded.seed_fingerprint != ComputeSeedFingerprint(hasher)) {

@@ -51,6 +51,8 @@ struct CheckpointParts {
 };
 
 Checkpoint AssembleCheckpoint(CheckpointParts parts, const KeyHasher& hasher);
+// Needs no hash seed.
+Result<CheckpointMetadata> ReadCheckpointMetadata(const StoredCheckpoint& checkpoint);
 // Fails with kInvalidArgument if the checkpoint was written under another hash seed.
 Result<CheckpointParts> SplitCheckpoint(const Checkpoint& checkpoint, const KeyHasher& hasher);
 

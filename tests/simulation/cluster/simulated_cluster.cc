@@ -92,6 +92,12 @@ SimulatedNode& SimulatedCluster::GetNodeAt(const Endpoint& endpoint) {
   return nodes_.at((endpoint.port - options_.node.port) / kPortsPerNode);
 }
 
+void SimulatedCluster::RollBackEtcd(const MetadataSnapshot& snapshot) {
+  metadata_.RollBack(snapshot);
+  view_ = {};
+  applied_change_count_ = 0;
+}
+
 const ClusterView& SimulatedCluster::GetView() {
   const auto changes = std::span(metadata_.history()).subspan(applied_change_count_);
   applied_change_count_ += changes.size();
@@ -225,6 +231,26 @@ std::string SimulatedCluster::RunAdminCommand(const std::vector<std::string>& ar
       client_machine_,
       CallAdminCommand(client_machine_, node->GetSeedEndpoint(), arguments, kAdminTimeout));
   PINKV_CHECK(reply, "PINKV {}: {}{}", fmt::join(arguments, " "), reply.error(), DescribeState());
+  return *reply;
+}
+
+std::string SimulatedCluster::RecoverShard(ShardId shard) {
+  const auto node = std::ranges::find_if(nodes_, &SimulatedNode::is_running);
+  PINKV_CHECK(node != nodes_.end(), "no node is running");
+  std::vector<std::string> arguments = {"recover-shard", std::to_string(shard.value)};
+  const auto request_recovery = [&] {
+    while (true) {
+      Result<std::string> reply = simulation_.RunTask(
+          client_machine_,
+          CallAdminCommand(client_machine_, node->GetSeedEndpoint(), arguments, kAdminTimeout));
+      if (reply || reply.error().code != ErrorCode::kInProgress) return reply;
+      simulation_.RunFor(1s);
+    }
+  };
+  PINKV_CHECK(!request_recovery(), "the dry run has recovered shard {}", shard);
+  arguments.emplace_back("accept-data-loss");
+  const Result<std::string> reply = request_recovery();
+  PINKV_CHECK(reply, "recover-shard {}: {}{}", shard, reply.error(), DescribeState());
   return *reply;
 }
 

@@ -54,6 +54,9 @@ class SimulatedCluster {
   // Begins a restart of `node` with the current format level.
   void UpgradeNode(SimulatedNode& node);
 
+  // SimulatedMetadata::RollBack, which GetView then shows too.
+  void RollBackEtcd(const MetadataSnapshot& snapshot);
+
   // The restrictions of Simulation::ProbeObserver apply.
   void AddProbeObserver(ProbeObserver observer) { probe_observers_.push_back(std::move(observer)); }
 
@@ -85,6 +88,8 @@ class SimulatedCluster {
   void WaitUntilSettled();
   // Sends `PINKV arguments...` to a running node and returns the reply.
   std::string RunAdminCommand(const std::vector<std::string>& arguments);
+  // Runs the dry run of `recover-shard` and then the recovery, and returns the reply to that.
+  std::string RecoverShard(ShardId shard);
 
  private:
   ServedCopy* FindCopy(ShardId shard, const Member& member);

@@ -78,10 +78,13 @@ class SimulatedMetadata::Client final : public MetadataStore {
                     std::function<void(std::vector<MetadataEntry>)> deliver) override {
     Watcher watcher(runtime_);
     server_.watchers_.push_back(watcher);
+    const auto is_rolled_back = [&, count = server_.rollback_count_] {
+      return server_.rollback_count_ != count;
+    };
     while (true) {
-      while (server_.revision_ <= revision) co_await watcher.changed.Wait();
+      while (server_.revision_ <= revision && !is_rolled_back()) co_await watcher.changed.Wait();
       co_await runtime_.Sleep(server_.DrawLatency());
-      if (!server_.IsReachable(runtime_) || server_.stale_snapshot_ ||
+      if (!server_.IsReachable(runtime_) || server_.stale_snapshot_ || is_rolled_back() ||
           server_.DrawBoolean(server_.faults_.broken_watch_probability)) {
         co_return co_await FailAfter(DrawFailureDelay());
       }
@@ -129,6 +132,15 @@ void SimulatedMetadata::SetReachable(const Runtime& runtime, bool is_reachable) 
   } else {
     disconnected_.insert(&runtime);
   }
+}
+
+void SimulatedMetadata::RollBack(const MetadataSnapshot& snapshot) {
+  ++rollback_count_;
+  revision_ = snapshot.revision;
+  entries_.clear();
+  for (const MetadataEntry& entry : snapshot.entries) entries_[entry.key] = entry;
+  std::erase_if(history_, [&](const MetadataEntry& entry) { return entry.revision > revision_; });
+  for (Watcher& watcher : watchers_) watcher.changed.NotifyAll();
 }
 
 MetadataEntry SimulatedMetadata::Get(const std::string& key) const {

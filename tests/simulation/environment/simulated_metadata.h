@@ -52,6 +52,8 @@ class SimulatedMetadata {
   void SetStaleSnapshot(std::optional<MetadataSnapshot> snapshot) {
     stale_snapshot_ = std::move(snapshot);
   }
+  // Returns to an earlier listing of all keys, as a restored data directory does. Watches break.
+  void RollBack(const MetadataSnapshot& snapshot);
 
   // Direct access without latency or faults, for setup and checks.
   MetadataEntry Get(const std::string& key) const;
@@ -89,6 +91,7 @@ class SimulatedMetadata {
   std::set<const Runtime*> disconnected_;
   std::optional<MetadataSnapshot> stale_snapshot_;
   Revision revision_ = 1;
+  uint64_t rollback_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t transaction_count_ = 0;
   std::map<std::string, MetadataEntry> entries_;

@@ -139,11 +139,12 @@ TEST(RecoveryScenario, ShardRestartsFromItsLastReplicaAndIgnoresCopiesThatReturn
   }
 }
 
-TEST(RecoveryScenario, PrimaryWithoutReplicasIsRepairedUnaided) {
+TEST(RecoveryScenario, PrimaryWithoutReplicasIsRecoveredWithoutALoss) {
   ClusterOptions options{.node_count = 5, .shard_count = 1};
   options.node.repair_delay = 2s;
   Scenario scenario("loss of both replicas", options);
   StopOtherCopies(scenario, scenario.GetPrimaryNode(kShard), FaultKind::kPowerLoss);
+  scenario.RecoverShard(kShard);
   scenario.WaitUntil("the shard has three copies", [&] { return scenario.IsHealthy(); });
   scenario.HealAndCheckConvergence();
 }

@@ -329,6 +329,8 @@ TEST(SoleVoterScenario, RepairDoesNotWaitForASupersededVoter) {
     node->disk().Wipe();
     node->Start();
   }
+  scenario.RunFor(1s);
+  scenario.RecoverShard(kShard);
   ExpectOneLostKey(scenario, 7);
 }
 

@@ -1,0 +1,76 @@
+#include "cluster/membership/succession.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "storage/store/copy_directory.h"
+
+namespace pinkv {
+namespace {
+
+// A primary that has a quorum removes the predecessor much sooner.
+constexpr Duration kSuccessionDelay = 1s;
+constexpr Duration kReadRetryDelay = 10s;
+
+// The newest membership record of each of `predecessors` that has one. Fails with kNotFound if the
+// node has lost one of those copies.
+Task<Result<std::vector<LoggedMembership>>> ReadMemberships(CopyContext& context,
+                                                            std::vector<CopyId> predecessors) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<CopyDirectory> directories,
+      co_await ListRetainedCopies(
+          context.runtime, std::filesystem::path(context.directory).parent_path(), context.shard));
+  std::vector<LoggedMembership> memberships;
+  for (const CopyId predecessor : predecessors) {
+    const auto directory = std::ranges::find(directories, predecessor, &CopyDirectory::id);
+    if (directory == directories.end()) {
+      co_return MakeError(ErrorCode::kNotFound, "copy {:016x} is gone", predecessor);
+    }
+    CO_ASSIGN_OR_RETURN(const ClosedLog log,
+                        co_await ReadClosedLog(context.runtime, context.store.context().scheduler,
+                                               directory->GetPath()));
+    CO_ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(log.properties));
+    if (membership) memberships.push_back(std::move(*membership));
+  }
+  co_return memberships;
+}
+
+}  // namespace
+
+Task<> SucceedClosedCopies(CopyContext& context, ShardMetadata& metadata) {
+  const auto list_predecessors = [&] {
+    return ListPredecessors(metadata.record(), context.self.copy);
+  };
+  while (!list_predecessors().empty()) {
+    co_await context.runtime.Sleep(kSuccessionDelay);
+    const std::vector<CopyId> predecessors = list_predecessors();
+    if (predecessors.empty() || !metadata.IsMembershipLogged()) continue;
+    const auto memberships = co_await ReadMemberships(context, predecessors);
+    if (!memberships) {
+      LogInfo("{}: does not count in place of the previous copy: {}", context.GetName(),
+              memberships.error());
+      if (memberships.error().code == ErrorCode::kNotFound) co_return;
+      co_await context.runtime.Sleep(kReadRetryDelay);
+      continue;
+    }
+    if (!co_await metadata.Refresh() || list_predecessors() != predecessors) continue;
+    auto [record, revision] = metadata.versioned_record();
+    if (!std::ranges::all_of(*memberships, [&](const LoggedMembership& membership) {
+          return IsObsolete(record, membership);
+        })) {
+      co_await context.runtime.Sleep(kReadRetryDelay);
+      continue;
+    }
+    for (const CopyId predecessor : predecessors) {
+      record.successions.push_back({context.self.copy, predecessor});
+    }
+    if (co_await metadata.Swap(std::move(record), revision)) {
+      context.runtime.ReachProbe("membership.succeeded");
+    }
+  }
+}
+
+}  // namespace pinkv
