@@ -267,6 +267,7 @@ struct OperationRecord {
   std::vector<SlotMove> slot_moves;         // Rebalance and shard removal.
   std::vector<CopyMove> copy_moves;         // Rebalance.
   OperationId parent;                       // Migration: the operation that started it, if any.
+  bool needs_compaction = false;  // Sync: it may fit its receiver once the sources have compacted.
 
   bool operator==(const OperationRecord&) const = default;
   bool IsFinished() const { return state >= OperationState::kSucceeded; }

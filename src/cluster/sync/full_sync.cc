@@ -1,5 +1,7 @@
 #include "cluster/sync/full_sync.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/condition.h"
@@ -11,7 +13,6 @@
 #include "cluster/sync/apply_deferral.h"
 #include "cluster/sync/checkpoint_update.h"
 #include "storage/log/rewrite_space.h"
-#include "storage/store/space_conditions.h"
 
 namespace pinkv {
 namespace {
@@ -27,8 +28,6 @@ constexpr Duration kReportInterval = 500ms;
 constexpr Duration kDownloadIdleTimeout = 10s;
 // A log restart was useful if the missing bytes fell by this fraction of the bytes received since.
 constexpr uint64_t kMinRetainedBytesDivisor = 4;
-// Ends the detail of a sync operation to make the shard's other copies remove their garbage.
-constexpr std::string_view kCompactionRequest = "; it may fit once its source has compacted";
 // Garbage is at most this fraction of a checkpoint.
 constexpr uint64_t kMaxGarbageDivisor = 2;
 
@@ -84,10 +83,12 @@ void UpdateCompactingCondition(const CopyContext& context, Condition& compacting
   const auto sync = std::ranges::find_if(view.operations, [&](const auto& entry) {
     const OperationRecord& record = entry.second.record;
     return record.type == OperationType::kSync && record.shard == context.shard &&
-           !record.IsFinished() && record.detail.ends_with(kCompactionRequest) &&
+           !record.IsFinished() && record.needs_compaction &&
            !view.HasNodeFlag(record.target_node, &NodeRecord::is_down);
   });
-  if (sync != view.operations.end() && context.store.state() == StoreState::kComplete) {
+  bool& is_requested = context.store.context().is_compaction_requested;
+  is_requested = sync != view.operations.end() && context.store.state() == StoreState::kComplete;
+  if (is_requested) {
     compacting.Raise(fmt::format("the copy removes its garbage to fit the disk of {}",
                                  sync->second.record.target_node));
   } else {
@@ -182,8 +183,12 @@ Task<> FullSync::Seed() {
   MonotonicTime source_deadline = runtime.Now() + (progress_.bytes_done > 0) * kSourceChangeDelay;
   Duration retry_delay = kMinRetryDelay;
   int aborted_attempt_count = 0;
-  Condition lacks_space(context_.store.conditions(), std::string(kSyncLacksSpaceCondition),
-                        Severity::kWarning);
+  Condition lacks_space(context_.store.conditions(), "sync_lacks_space", Severity::kWarning);
+  auto set_starved = [&, was_starved = false](bool is_starved) mutable {
+    context_.store.leases().budget().AddStarvedDownloads(is_starved -
+                                                         std::exchange(was_starved, is_starved));
+  };
+  const absl::Cleanup end_starvation = [&] { set_starved(false); };
   while (context_.store.state() == StoreState::kSeeding && !context_.store.failure()) {
     const uint64_t bytes_received = progress_.bytes_received;
     const MonotonicTime start_time = runtime.Now();
@@ -194,6 +199,7 @@ Task<> FullSync::Seed() {
       const Status status = co_await DownloadAndInstall(source->GetPeerAddress(), keeps_source);
       has_checkpoint_ = false;
       last_error_ = status ? "" : status.error().message;
+      needs_compaction_ = false;
       bytes_received_at_error_ = progress_.bytes_received;
       if (status) co_return;
       aborted_attempt_count =
@@ -203,10 +209,13 @@ Task<> FullSync::Seed() {
       if (status.error().code == ErrorCode::kNoSpace) {
         RequestLogRestart();
         lacks_space.Raise(last_error_);
-        if (co_await MayFitWithoutGarbage(context_, progress_)) last_error_ += kCompactionRequest;
+        set_starved(true);
+        needs_compaction_ = co_await MayFitWithoutGarbage(context_, progress_);
+        if (needs_compaction_) last_error_ += "; it may fit once its source has compacted";
       } else if (status.error().code != ErrorCode::kConflict) {
         // kConflict follows a log restart, which a lack of space causes too.
         lacks_space.Clear();
+        set_starved(false);
       }
       LogWarning("{}: attempt {} of the full sync from {} failed: {}", context_.GetName(), attempt_,
                  source_node_, last_error_);
@@ -319,6 +328,7 @@ Task<> FullSync::WaitForLog(LogAddress cut) {
     if (context_.cluster.view()->HasNodeFlag(context_.self.node, &NodeRecord::is_disk_full)) {
       last_error_ = fmt::format("the disk of {} is too full to receive the log up to address {}",
                                 context_.self.node, cut);
+      needs_compaction_ = false;
       bytes_received_at_error_ = progress_.bytes_received;
     }
     if (IsSeedingLogShortOfSpace(store)) RequestLogRestart();
@@ -375,8 +385,7 @@ const OperationRecord* FullSync::FindUnfinishedOperation() const {
 
 // Runs beside the sync, which therefore never waits for etcd.
 Task<> FullSync::ReportProgress() {
-  Condition compacting(context_.store.conditions(), std::string(kCompactingForSyncCondition),
-                       Severity::kWarning);
+  Condition compacting(context_.store.conditions(), "compacting_for_sync", Severity::kWarning);
   while (true) {
     const bool was_syncing = is_syncing_;
     co_await context_.store.state_changed().WaitFor(kReportInterval);
@@ -418,6 +427,8 @@ Task<Status> FullSync::WriteOperation(OperationState state) {
     record.bytes_done = progress_.bytes_done;
     record.bytes_total = progress_.bytes_total;
     record.detail = DescribeDelay();
+    record.needs_compaction = needs_compaction_ && !progress_.is_queued &&
+                              progress_.bytes_received <= bytes_received_at_error_;
   };
   if (operation_) co_return co_await UpdateOperation(context_.metadata, *operation_, fill);
 

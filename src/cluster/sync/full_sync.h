@@ -56,6 +56,7 @@ class FullSync {
   uint32_t attempt_ = 0;
   TransferProgress progress_;
   std::string last_error_;
+  bool needs_compaction_ = false;  // Qualifies last_error_. See OperationRecord::needs_compaction.
   uint64_t bytes_received_at_error_ = 0;
   TaskScope scope_;
 };

@@ -72,6 +72,8 @@ struct StorageContext {
   // The part of `free_bytes` that one compaction or merge step may write.
   std::function<uint64_t(uint64_t free_bytes)> compute_rewrite_limit{};
   DiskPressure disk_pressure = DiskPressure::kModerate;
+  // Set while this copy is a possible source of a sync whose receiver lacks disk space.
+  bool is_compaction_requested = false;
   // Set while a full sync waits for this copy to remove its garbage, whatever `disk_pressure` is.
   bool is_compacting_for_sync = false;
   // What the node's indexes may still grow by, for imports that can be refused. Null if unlimited.

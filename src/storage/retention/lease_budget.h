@@ -153,6 +153,9 @@ class LeaseBudget {
   void ReleaseStagingBytes(uint64_t byte_count);
   uint64_t GetStagingBytes() const;
   size_t CountOpenCopies() const;
+  // While a download lacks disk space, the node's other copies remove their garbage.
+  void AddStarvedDownloads(int count) { starved_download_count_ += count; }
+  bool HasStarvedDownload() const { return starved_download_count_ > 0; }
 
  private:
   struct Victim {
@@ -173,6 +176,7 @@ class LeaseBudget {
 
   const LeaseTimeouts timeouts_;
   std::atomic<uint64_t> revoked_count_ = 0;
+  std::atomic<int> starved_download_count_ = 0;
   mutable std::mutex mutex_;  // Guards the members below and the accounts' members.
   std::vector<Account*> accounts_;
   std::map<std::string, uint64_t> closed_copy_charges_;

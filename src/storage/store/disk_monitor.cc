@@ -4,7 +4,6 @@
 
 #include "base/condition_registry.h"
 #include "storage/log/rewrite_space.h"
-#include "storage/store/space_conditions.h"
 
 namespace pinkv {
 namespace {
@@ -40,14 +39,6 @@ constexpr uint64_t kDiskBytesPerLogByte = 2;
 constexpr uint64_t kMinLargeWriteBytes = kMiB;
 constexpr uint64_t kLargeWriteSegmentCount = 2;
 
-bool DoesSyncWaitForCompaction(const ConditionScope& scope) {
-  return scope.registry != nullptr &&
-         std::ranges::any_of(scope.registry->ListRaised(), [&](const ConditionReport& condition) {
-           return condition.name == kSyncLacksSpaceCondition ||
-                  (condition.name == kCompactingForSyncCondition && condition.shard == scope.shard);
-         });
-}
-
 }  // namespace
 
 uint64_t ComputeReserveAfterGrowth(uint64_t reserved_bytes, uint64_t added_bytes) {
@@ -73,14 +64,8 @@ Task<> DiskMonitor::Update(bool is_idle) {
   core_.context.disk_pressure = is_near_reserve       ? DiskPressure::kHigh
                                 : is_far_from_reserve ? DiskPressure::kLow
                                                       : DiskPressure::kModerate;
-  // A salted file stores its indexes twice, so converting an unsalted one can take more space than
-  // its garbage frees.
-  const auto is_unsalted = [](const FileSetEntry& entry) { return entry.file->salt() == 0; };
-  core_.context.files.set_salting_suspended(
-      is_near_reserve &&
-      std::ranges::any_of(core_.leases->current_checkpoint().files, is_unsalted));
-  const bool is_sync_waiting =
-      core_.IsReadable() && DoesSyncWaitForCompaction(core_.options.conditions);
+  const bool is_sync_waiting = core_.IsReadable() && (core_.context.is_compaction_requested ||
+                                                      core_.leases->budget().HasStarvedDownload());
   core_.context.is_compacting_for_sync = is_sync_waiting;
   if (core_.IsReadable() && core_.context.MustMinimizeGarbage()) core_.keys->PlanCompactions();
   const bool is_low =
