@@ -10,7 +10,7 @@ repair's rewrite, which never waits for a lease.
 
 **Fix.** The scrubber converts a file if it fits beside twice the node's reserve, and logs it otherwise. It leaves a leased file for its next visit.
 
-**Test.** `UpgradeScenario.ScrubberConvertsFilesOnASmallDisk`.
+**Test.** `UpgradeScenario.FilesAreConvertedOnASmallDisk`.
 
 **Without the fix.** With `is_disk_space_ample` required, the test keeps 3 unsalted files, but it passes if leases are ignored, so
-`ScrubberConvertsALeasedFileOnlyAfterItsRelease` was added, which fails.
+`LeasedFileIsConvertedOnlyAfterItsRelease` was added, which fails.

@@ -25,7 +25,7 @@ every index and directory, of which most had one instance (bugs 36 and 39).
 
 ## Existing files
 
-The scrubber rewrites each unsalted file that it visits, if [it fits](bug-232-conversion-needs-16-gib.md), so a copy is converted within about one
+At first the scrubber rewrote each unsalted file that it visited; see [the conversion](format-conversion.md) for its successor. It did so if [it fits](bug-232-conversion-needs-16-gib.md), so a copy was converted within about one
 `scrub-interval`. It uses the repair's rewrite, without its condition. Until then such a file keeps the old limits: it contains nothing that
 would settle those cases. `tests/known_bugs/cases/damage_in_files_of_older_release.py` shows three of them.
 

@@ -1,11 +1,15 @@
 """Archives the data directories, etcd data and backup of a release, for test_released_data.py.
 
 PYTHONPATH=tools python3 tests/cluster/released_data.py BUILD_DIRECTORY VERSION
+
+The copies keep their ports, so set PINKV_PORT_RANGE to a range above harness.ports.DEFAULT_PORTS.
 """
 
+import fcntl
 import sys
 import tarfile
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Build, LocalCluster, compute_slot
@@ -18,6 +22,14 @@ MEMBER_COUNTS = {"small": 6, "large": 1500}
 PAGED_OFFSET = 20_000
 EXPIRY_MILLIS = 4_000_000_000_000
 NODE_FLAGS = ("--segment-size", "1MiB", "--memory", "256MiB")
+
+
+@contextmanager
+def lock_archive(version):
+    """Two clusters on the data of one archive would share its ports and its cluster id."""
+    with (ARCHIVE_DIRECTORY / f"{version}.tar.xz").open("rb") as archive:
+        fcntl.flock(archive, fcntl.LOCK_EX)
+        yield
 
 
 def make_value(index, version):

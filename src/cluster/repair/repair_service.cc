@@ -120,24 +120,25 @@ Task<Result<std::string>> RepairService::FetchRecord(SlotId slot, KeyDigest dige
   co_return record;
 }
 
-// At most one disk loses writes, so two equal records are current. A single one is the last resort.
+// At most one disk loses writes, so two equal records are current. A single one may be outdated.
 Task<Result<std::string>> RepairService::ChooseUnverifiedRecord(RecordAddress address,
                                                                 std::vector<std::string> unverified,
                                                                 Error error) {
   if (unverified.empty() && !IsUnreadableEverywhere(error)) co_return std::unexpected(error);
   CO_RETURN_IF_ERROR(CheckRunning());
-  Result<std::string> local = co_await store_->ReadRecord(address, ReadScope::kUnverified);
+  Result<std::string> local = co_await store_->ReadRecord(address, ReadScope::kProven);
+  if (local) co_return local;
+  const Error own_damage = local.error();
+  CO_RETURN_IF_ERROR(CheckRunning());
+  local = co_await store_->ReadRecord(address, ReadScope::kUnverified);
   if (local) unverified.push_back(std::move(*local));
   std::ranges::sort(unverified);
   auto chosen = std::ranges::adjacent_find(unverified);
   if (chosen == unverified.end()) {
     if (!local && !IsDamage(local.error())) co_return local;
-    if (!IsUnreadableEverywhere(error)) co_return std::unexpected(error);
-    if (unverified.size() != 1) {
-      co_return std::unexpected(!local && local.error().code == ErrorCode::kIo ? local.error()
-                                                                               : error);
-    }
-    chosen = unverified.begin();
+    const bool may_be_transient =
+        IsUnreadableEverywhere(error) && own_damage.code == ErrorCode::kIo;
+    co_return std::unexpected(may_be_transient ? own_damage : error);
   }
   runtime_.ReachProbe("repair.unverified_record_used");
   co_return std::move(*chosen);
@@ -488,7 +489,7 @@ Task<Result<RepairReply>> RepairService::Answer(RepairRequest request) {
 
 Task<Result<RepairReply>> RepairService::AnswerRecordRequest(RecordAddress address) {
   RepairReply reply;
-  Result<std::string> bytes = co_await store_->ReadRecord(address);
+  Result<std::string> bytes = co_await store_->ReadRecord(address, ReadScope::kProven);
   if (!bytes && IsMediaError(bytes.error())) {
     reply.damage = bytes.error();
     bytes = co_await store_->ReadRecord(address, ReadScope::kUnverified);

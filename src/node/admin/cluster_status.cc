@@ -78,6 +78,20 @@ std::string DescribeSharedDomains(const DomainSpread& spread) {
   return fmt::to_string(fmt::join(descriptions, "; "));
 }
 
+// Sums the counts of all copies. A copy that reports no count may have such files.
+Json SummarizeOlderFormats(const Json& shards) {
+  int64_t file_count = 0;
+  size_t unknown_copy_count = 0;
+  for (const Json& shard : shards) {
+    for (const Json& copy : shard.at("copies")) {
+      const int64_t count = copy.value("older_format_file_count", int64_t{-1});
+      file_count += std::max<int64_t>(count, 0);
+      unknown_copy_count += size_t{count < 0};
+    }
+  }
+  return {{"file_count", file_count}, {"unknown_copy_count", unknown_copy_count}};
+}
+
 // A retired node that holds no copy cannot affect a write or a failover. It may retain some.
 Json BuildConditionList(const ClusterView& view, const NodeReports& reports) {
   Json conditions = Json::array();
@@ -308,6 +322,7 @@ void AddElapsedTimes(const ClusterView& view, MonotonicTime now, Json& statuses)
 Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   Json status = {{"initialized", view.cluster.has_value()},
                  {"revision", view.revision},
+                 {"format_level", GetRequiredFormatLevel(view.cluster.value_or(ClusterRecord{}))},
                  {"nodes", Json::array()},
                  {"shards", Json::array()},
                  {"conditions", BuildConditionList(view, reports)},
@@ -344,6 +359,7 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
     routed_slot_count += slots[id].size();
     are_shards_healthy = are_shards_healthy && shard_status.at("healthy");
   }
+  status["older_formats"] = SummarizeOlderFormats(status["shards"]);
   const Status repair_status = CheckRepairAllowed(view);
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
   status["placement_detail"] = DescribeSharedDomains(spread);

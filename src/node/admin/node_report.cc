@@ -6,6 +6,7 @@
 #include "node/admin/admin_client.h"
 #include "node/loops/node_loop.h"
 #include "server/connection/client_session.h"
+#include "storage/store/store_repair.h"
 
 namespace pinkv {
 namespace {
@@ -13,6 +14,13 @@ namespace {
 // `pinkv status` takes this long when a node is paused.
 constexpr Duration kNodeReportTimeout = 750ms;
 constexpr size_t kMaxConcurrentReports = 512;
+
+int64_t CountOlderFormatFiles(Store& store) {
+  if (store.state() != StoreState::kComplete || store.failure() ||
+      !store.context().is_format_level_5_enabled)
+    return -1;
+  return std::ssize(StoreRepair(store).ListOlderFormatFiles());
+}
 
 CopyReport MakeCopyReport(const ServedCopy& copy) {
   ReplicationStatus replication = copy.replicator.GetStatus();
@@ -32,7 +40,8 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                               .index_memory_bytes = statistics.index_memory_bytes,
                               .checkpoint_count = statistics.checkpoint_count,
                               .end_epoch = copy.store.log().end().epoch,
-                              .is_complete = copy.store.state() == StoreState::kComplete},
+                              .is_complete = copy.store.state() == StoreState::kComplete,
+                              .older_format_file_count = CountOlderFormatFiles(copy.store)},
                     .followers = std::move(replication.replicas),
                     .request_count = copy.request_count,
                     .pending_configuration = std::move(replication.pending_configuration),
@@ -62,6 +71,7 @@ Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {
   }
   for (const auto& [shard, copy] : loop.open_copies) {
     reports.push_back(MakeCopyReport(*copy));
+    reports.back().is_converting = loop.converting_shards.contains(shard);
     for (const ClientPort* port : loop.client_ports) {
       if (port->context.copy == copy) AddClientTimes(*port, reports.back());
     }

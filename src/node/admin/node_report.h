@@ -36,6 +36,8 @@ struct StoreReport {
   uint64_t checkpoint_count = 0;
   Epoch end_epoch;           // Of the last batch in the log.
   bool is_complete = false;  // Otherwise it needs a full sync.
+  // See StoreRepair::ListOlderFormatFiles. -1 if unknown: during an upgrade or a full sync.
+  int64_t older_format_file_count = -1;
 };
 
 struct CopyReport {
@@ -55,7 +57,8 @@ struct CopyReport {
   // The age of the oldest connection of a client that has named its library; -1 if there is none.
   int64_t library_client_ms = -1;
   std::optional<VoterConfiguration> pending_configuration{};  // Only unless it serves.
-  LatencyHistogram commit_waits;                              // Not in the JSON form.
+  bool is_converting = false;     // It converts files of older formats, or waits for its turn.
+  LatencyHistogram commit_waits;  // Not in the JSON form.
 };
 
 struct NodeReport {
@@ -85,11 +88,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, addre
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, applied_address,
                                                 end_address, key_count, disk_bytes,
                                                 index_memory_bytes, checkpoint_count, end_epoch,
-                                                is_complete)
+                                                is_complete, older_format_file_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
                                                 has_caught_up_since_restart, epoch, detail, store,
                                                 followers, leases, request_count, reopened_ms,
-                                                library_client_ms, pending_configuration)
+                                                library_client_ms, pending_configuration,
+                                                is_converting)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

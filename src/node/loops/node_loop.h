@@ -117,6 +117,7 @@ class NodeLoop {
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
   std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
+  std::set<ShardId> converting_shards;         // See CopyReport::is_converting.
   std::vector<const ClientPort*> client_ports;
   TaskScope script_closing_scope{runtime};  // See ScriptEngine.
   std::set<uint16_t> open_peer_ports;       // Probes connect to these.

@@ -15,6 +15,7 @@
 #include "node/admin/full_disk_handover.h"
 #include "node/admin/full_replica_resync.h"
 #include "node/supervision/copy_health.h"
+#include "node/supervision/format_converter.h"
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
 #include "server/connection/client_server.h"
@@ -146,6 +147,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(RunPeerReadServer(context, node.read_load));
   scope.Spawn(WarmValueCache(context));
   scope.Spawn(ScrubCopy(*store, repair, node.options.scrub_interval));
+  scope.Spawn(ConvertOlderFormats(loop, context, repair));
   scope.Spawn(DataDirectory::ScrubCopyIdentity(runtime, options.store.directory, node.options.name,
                                                options.cluster_id, identity,
                                                node.options.scrub_interval));

@@ -19,28 +19,6 @@ Task<> ScrubFile(Store& store, RepairService& repair, FileSetEntry entry) {
   repair.ReportDamage(file, status.error());
 }
 
-// An unsalted file has no second instance of its indexes, and hides some lost writes.
-Task<> RequestFormatUpgrade(Store& store, RepairService& repair, const SectionFile& file) {
-  // A converted file is larger, so the conversion ends before disk space becomes scarce.
-  constexpr uint64_t kMinFreeReserveCount = 2;
-  const StorageContext& context = store.context();
-  const bool needs_salt = file.salt() == 0 && context.files.writes_salted_files();
-  if (!needs_salt && !StoreRepair(store).HasOlderRunVersion(file)) co_return;
-  const Result<uint64_t> free_bytes =
-      co_await context.runtime.file_system().GetFreeBytes(context.files.directory());
-  const FileRef& data_file = file.data_file();
-  if (!free_bytes || data_file->defers_rewrite()) co_return;
-  const LeaseBudget& budget = store.leases().budget();
-  const uint64_t required_bytes = kMinFreeReserveCount * budget.GetReservedDiskBytes() +
-                                  budget.GetStagingBytes() + data_file->file().size();
-  if (*free_bytes < required_bytes) {
-    LogInfo("{} keeps its older format: the conversion requires {} free bytes, and {} are free",
-            data_file->path(), required_bytes, *free_bytes);
-    co_return;
-  }
-  repair.RequestRewrite(data_file);
-}
-
 // Holds one file at a time, so that the others can become obsolete. Their successors were verified
 // while they were written.
 Task<> ScrubAllFiles(Store& store, RepairService& repair) {
@@ -73,7 +51,7 @@ Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
   TaskScope scope(runtime);
   scope.Spawn(ScrubLogAndStateFiles(store, interval));
   uint64_t cursor = runtime.GetRandom();
-  for (bool is_starting = true;; is_starting = false) {
+  while (true) {
     if (repair.is_scrub_requested()) {
       co_await ScrubAllFiles(store, repair);
       repair.FinishScrub();
@@ -88,7 +66,6 @@ Task<> ScrubCopy(Store& store, RepairService& repair, Duration interval) {
           files, {}, [&](const FileSetEntry& entry) { return entry.file->checksum() - cursor; });
       cursor = next.file->checksum() + 1;
       co_await ScrubFile(store, repair, next);
-      if (!is_starting) co_await RequestFormatUpgrade(store, repair, *next.file);
     }
     co_await repair.WaitForScrubRequest(next_start);
   }

@@ -101,10 +101,9 @@ class FileRegistry {
   // found is referenced.
   std::vector<FileRef> List(FileKind kind) const;
 
-  // Whether new section files have a salt, which requires format level 4 on every node.
-  bool writes_salted_files() const { return writes_salted_files_ && !is_salting_suspended_; }
+  // Whether new section files have a salt.
+  bool writes_salted_files() const { return writes_salted_files_; }
   void set_writes_salted_files(bool is_enabled) { writes_salted_files_ = is_enabled; }
-  void set_salting_suspended(bool is_suspended) { is_salting_suspended_ = is_suspended; }
 
   // From now on Create removes each name at once, so that the file ends with its descriptor.
   void UnlinkNewFiles() { unlinks_new_files_ = true; }
@@ -167,7 +166,6 @@ class FileRegistry {
   FileId last_id_;
   bool writes_salted_files_ = false;
   bool unlinks_new_files_ = false;
-  bool is_salting_suspended_ = false;
   uint64_t segment_size_ = 0;  // Of the last AcquireLogSegment. Only this size is recycled.
   // Null after destruction. Shared with the FileRefs.
   std::shared_ptr<FileRegistry*> self_;

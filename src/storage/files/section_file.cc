@@ -130,17 +130,19 @@ Task<Status> SectionFile::VerifyRedundantParts(FileRegistry& files) const {
   co_return {};
 }
 
-SectionFileWriter::SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class)
+SectionFileWriter::SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class,
+                                     bool omits_salt)
     : files_(files), file_(std::move(file)), work_class_(work_class) {
-  if (files.writes_salted_files()) directory_.salt = ComputeFileSalt(*file_);
+  if (files.writes_salted_files() && !omits_salt) directory_.salt = ComputeFileSalt(*file_);
 }
 
 Task<Result<std::unique_ptr<SectionFileWriter>>> SectionFileWriter::Create(FileRegistry& files,
                                                                            FileKind kind,
-                                                                           WorkClass work_class) {
+                                                                           WorkClass work_class,
+                                                                           bool omits_salt) {
   CO_ASSIGN_OR_RETURN(FileRef file, co_await files.Create(kind));
   co_return std::unique_ptr<SectionFileWriter>(
-      new SectionFileWriter(files, std::move(file), work_class));
+      new SectionFileWriter(files, std::move(file), work_class, omits_salt));
 }
 
 void SectionFileWriter::BeginSection(SlotId slot) {

@@ -90,7 +90,8 @@ class SectionFile {
 class SectionFileWriter {
  public:
   static Task<Result<std::unique_ptr<SectionFileWriter>>> Create(FileRegistry& files, FileKind kind,
-                                                                 WorkClass work_class);
+                                                                 WorkClass work_class,
+                                                                 bool omits_salt = false);
 
   // Allocates the buffers for `byte_count` more bytes, from the calling thread's memory.
   void ReserveBuffers(uint64_t byte_count);
@@ -116,7 +117,7 @@ class SectionFileWriter {
   Task<Result<SectionFileRef>> Finish();
 
  private:
-  SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class);
+  SectionFileWriter(FileRegistry& files, FileRef file, WorkClass work_class, bool omits_salt);
 
   void CopyToBuffer(std::string_view bytes);
   void EndChunk();

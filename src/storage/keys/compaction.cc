@@ -8,6 +8,7 @@
 #include "storage/keys/key_loader.h"
 #include "storage/keys/segment_builder.h"
 #include "storage/keys/segment_repair.h"
+#include "storage/log/damaged_file.h"
 #include "storage/log/repair_source.h"
 
 namespace pinkv {
@@ -77,7 +78,11 @@ struct Compaction::Worker {
 Compaction::Compaction(KeySpace& space, std::vector<SegmentHandle> inputs)
     : space_(space),
       output_sequence_(space.segments().ReserveSequence()),
-      inputs_(std::move(inputs)) {}
+      inputs_(std::move(inputs)),
+      omits_salt_(space.context().MustMinimizeGarbage() &&
+                  std::ranges::all_of(inputs_, [&](SegmentHandle input) {
+                    return space.segments()[input].content.file->salt() == 0;
+                  })) {}
 
 Task<Status> Compaction::Run(size_t worker_count) {
   SegmentSet& segments = space_.segments();
@@ -249,8 +254,8 @@ Task<Status> Compaction::CopySurvivors(Worker& worker) {
   }
   for (std::span<Item> items = worker.survivors; !items.empty();) {
     if (!worker.output) {
-      CO_ASSIGN_OR_RETURN(worker.output,
-                          co_await SegmentBuilder::Create(space_, WorkClass::kCompaction));
+      CO_ASSIGN_OR_RETURN(worker.output, co_await SegmentBuilder::Create(
+                                             space_, WorkClass::kCompaction, omits_salt_));
     }
     size_t count = 0;
     if (!items.front().is_put() || items.front().stored_record != nullptr) {
@@ -305,8 +310,14 @@ Task<Status> Compaction::RecoverPut(Worker& worker, Item& item) {
         DecodeStoredRecord(item.GetStoredRecord(), item.input->reader.file(), entry.file_offset)
             .error());
   }
+  const bool was_lost = entry.is_lost;
   CO_ASSIGN_OR_RETURN(const std::string stored,
                       co_await RecoverRecord(space_, segment, item.slot, entry));
+  // The record of an unsalted file may be intact, and only lack the proof that it is current.
+  const SectionFile& file = item.input->reader.file();
+  if (entry.is_lost && !was_lost && file.salt() == 0 && kept_inputs_.insert(segment).second) {
+    CO_RETURN_IF_ERROR(co_await KeepDamagedFile(space_.context(), file.data_file()));
+  }
   if (!stored.empty())
     worker.output->AddPut(item.slot, entry, stored, {segment, entry.file_offset});
   co_return {};

@@ -13,6 +13,7 @@
 // several tasks rewrite disjoint slot ranges.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "storage/keys/key_space.h"
@@ -66,6 +67,10 @@ class Compaction {
   KeySpace& space_;
   const uint64_t output_sequence_;
   const std::vector<SegmentHandle> inputs_;
+  // A salted file stores its indexes twice, which can take more space than the garbage of unsalted
+  // inputs frees. So on a nearly full disk their output has no salt either.
+  const bool omits_salt_;
+  std::set<SegmentHandle> kept_inputs_;  // See KeepDamagedFile.
   SlotSet dropped_slots_;
 };
 

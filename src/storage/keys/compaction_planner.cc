@@ -23,8 +23,8 @@ Task<CompactionPlanner::Choice> CompactionPlanner::ChooseInputs(uint64_t max_sec
       // Markers of dropped slots are garbage too.
       if (usage.live_bytes == 0 && !HasLiveSection(content)) usage.marker_bytes = 0;
       candidates.push_back({usage, content.file->data_file()->defers_rewrite(),
-                            content.file->sections().size(),
-                            content.dropped_slots.ranges().size()});
+                            content.file->sections().size(), content.dropped_slots.ranges().size(),
+                            content.file->salt() != 0});
     }
     const CompactionPlan plan = PlanCompaction(
         candidates, {.target_segment_bytes = segments.GetTargetBytes(context),

@@ -174,13 +174,16 @@ std::vector<size_t> FindCandidates(std::span<const CompactionCandidate> segments
   });
 }
 
-// The longest prefix of `candidates` that one compaction can take.
+// The longest prefix of `candidates` that one compaction can take. With `has_one_format`, it skips
+// those that differ from the first in having a salt.
 std::vector<size_t> LimitInputs(std::span<const CompactionCandidate> segments,
-                                std::span<const size_t> candidates, uint64_t max_output_bytes) {
+                                std::span<const size_t> candidates, uint64_t max_output_bytes,
+                                bool has_one_format) {
   std::vector<size_t> inputs;
   uint64_t output_bytes = 0;
   uint64_t buffer_bytes = 0;
   for (const size_t index : candidates) {
+    if (has_one_format && segments[index].is_salted != segments[candidates[0]].is_salted) continue;
     buffer_bytes += std::min(segments[index].total_bytes(), kBackgroundStepBytes);
     output_bytes += segments[index].retained_bytes();
     if (inputs.size() == kMaxInputCount ||
@@ -197,10 +200,10 @@ std::vector<size_t> LimitInputs(std::span<const CompactionCandidate> segments,
 // See journal/section-list.md.
 std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate> segments,
                                              uint64_t max_output_bytes,
-                                             uint64_t max_section_count) {
+                                             const CompactionLimits& limits) {
   uint64_t section_count = 0;
   for (const CompactionCandidate& segment : segments) section_count += segment.section_count;
-  if (section_count <= max_section_count) return {};
+  if (section_count <= limits.max_section_count) return {};
 
   std::vector<size_t> inputs = FindSegments(segments, [](const CompactionCandidate& segment) {
     return !segment.is_leased &&
@@ -209,7 +212,7 @@ std::vector<size_t> SelectFragmentedSegments(std::span<const CompactionCandidate
   std::ranges::sort(inputs, {}, [&](size_t index) {
     return std::pair(segments[index].retained_bytes() / segments[index].section_count, index);
   });
-  inputs = LimitInputs(segments, inputs, max_output_bytes);
+  inputs = LimitInputs(segments, inputs, max_output_bytes, limits.must_minimize_garbage);
   uint64_t input_section_count = 0;
   for (const size_t index : inputs) input_section_count += segments[index].section_count;
   if (input_section_count < kMinMergedSectionCount) return {};
@@ -247,12 +250,11 @@ CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
   // Several outputs divide the slots between them, which gives fewer and larger sections.
   const uint64_t max_output_bytes = std::clamp(total.live_bytes / 32, target_segment_bytes,
                                                kMaxOutputCount * target_segment_bytes);
-  std::vector<size_t> inputs =
-      LimitInputs(segments, FindCandidates(segments, total, limits), max_output_bytes);
+  std::vector<size_t> inputs = LimitInputs(segments, FindCandidates(segments, total, limits),
+                                           max_output_bytes, limits.must_minimize_garbage);
   if (inputs.empty()) {
     inputs = SelectFragmentedSegments(
-        segments, std::max(max_output_bytes, total.live_bytes / kSectionMergeDivisor),
-        limits.max_section_count);
+        segments, std::max(max_output_bytes, total.live_bytes / kSectionMergeDivisor), limits);
   }
   uint64_t output_bytes = 0;
   for (const size_t index : inputs) output_bytes += segments[index].retained_bytes();

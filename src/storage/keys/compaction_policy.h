@@ -12,6 +12,7 @@ struct CompactionCandidate : SegmentUsage {
   bool is_leased = false;  // Rewriting it frees no disk space until the lease ends.
   uint64_t section_count = 0;
   size_t dropped_range_count = 0;
+  bool is_salted = true;
 };
 
 struct CompactionPlan {
@@ -26,6 +27,7 @@ struct CompactionLimits {
   uint64_t max_section_count = UINT64_MAX;  // Above this total, small sections are merged.
   // Whether far too many small segments justify merging leased ones.
   bool may_merge_leased = false;
+  // Then all or none of the inputs are salted. See Compaction::omits_salt_.
   bool must_minimize_garbage = false;
   uint64_t max_written_bytes = UINT64_MAX;  // The disk space for the outputs.
 };

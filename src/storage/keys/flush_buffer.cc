@@ -28,6 +28,7 @@ void FlushBuffer::AddPut(const PutRecord& record, std::string_view encoded, LogA
   const IndexEntry entry{.digest = context_.hasher.ComputeDigest(record.key),
                          .record_size = static_cast<uint32_t>(encoded.size()),
                          .info = GetKeyInfo(record)};
+  has_put_ = true;
   Item& item = AddItem(record.slot, {entry, address});
   EncodeStoredRecord(encoded, reinterpret_cast<char*>(&item + 1));
 }
@@ -107,6 +108,7 @@ Task<Status> FlushBuffer::WriteTo(SegmentBuilder& builder) {
   newest_items_.clear();
   arena_.Reset(0);
   record_bytes_ = 0;
+  has_put_ = false;
   co_return Status{};
 }
 

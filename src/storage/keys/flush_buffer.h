@@ -18,6 +18,7 @@ class FlushBuffer {
   FlushBuffer(StorageContext& context, uint64_t log_bytes);
 
   bool empty() const { return items_.empty(); }
+  bool has_put() const { return has_put_; }
   bool IsFull() const {
     return record_bytes_ >= max_record_bytes_ || items_.size() >= max_item_count_;
   }
@@ -50,6 +51,7 @@ class FlushBuffer {
   StorageContext& context_;
   const uint64_t max_record_bytes_;
   const size_t max_item_count_;
+  bool has_put_ = false;
   BlockArena arena_;
   uint64_t record_bytes_ = 0;
   std::vector<ItemReference> items_;

@@ -1,5 +1,8 @@
 #include "storage/keys/index_verification.h"
 
+#include <functional>
+#include <numeric>
+
 #include "base/logging.h"
 #include "runtime/async/combinators.h"
 #include "runtime/async/low_memory_mode.h"
@@ -31,23 +34,36 @@ std::optional<uint32_t> ComputeIndexChecksum(const Result<std::string>& indexes)
   return indexes ? std::optional(ComputeShortChecksum(*indexes)) : std::nullopt;
 }
 
-// Whether a record with a valid checksum in the index's first chunk has another key than the index
-// names. One of the two is then from a lost write.
-Task<bool> HasForeignRecord(ValueSegmentReader& reader, const KeyHasher& hasher, Section section) {
-  const FileRange chunk = reader.file().FindChunk(section.offset + section.tag);
-  std::vector<IndexEntry> entries;
-  if (!co_await reader.ReadIndex(section, entries)) co_return false;
-  for (const IndexEntry& entry : entries) {
-    if (entry.kind != IndexEntryKind::kPut || entry.file_offset < chunk.begin) continue;
-    const Result<std::string_view> bytes = co_await reader.ReadStoredRecord(entry);
-    if (!bytes) continue;
-    const Result<PutRecord> record = DecodeStoredRecord(*bytes, reader.file(), entry.file_offset);
-    if (record && hasher.ComputeDigest(record->key) != entry.digest) co_return true;
+// Whether a lost write can be ruled out for the index of `section` in an unsalted file, which
+// overlaps a wrong chunk. `index` is its stored instance, or the index copy's if that one is
+// damaged.
+Task<bool> IsUnsaltedIndexCurrent(ValueSegmentReader& reader, Section section,
+                                  std::string_view index) {
+  const SectionFile& file = reader.file();
+  const SectionRange range = file.sections().SelectSlots({section.slot, section.slot});
+  const Result<std::string> stored = co_await reader.ReadSectionIndexes(range);
+  const auto equals_index = [&](const Result<std::string>& instance) {
+    // Two different indexes with valid checksums differ in more than one byte.
+    return instance && std::transform_reduce(index.begin(), index.end(), instance->begin(),
+                                             size_t{0}, std::plus{}, std::not_equal_to{}) <= 1;
+  };
+  if (!equals_index(stored)) co_return false;
+  // One lost write that covers both instances covers the last chunk too.
+  if (file.index_copy_offset() && equals_index(co_await reader.ReadIndexCopy(range)) &&
+      co_await file.ReadVerified(file.FindChunk(file.sections().data_end() - 1))) {
+    co_return true;
   }
-  co_return false;
+  if (*stored != index) co_return false;
+  for (uint64_t offset = section.offset + section.tag; offset < section.offset + section.size;) {
+    const FileRange chunk = file.FindChunk(offset);
+    if (!co_await file.ReadVerified(chunk) && !co_await reader.CanRestoreChunkAt(offset))
+      co_return false;
+    offset = chunk.end;
+  }
+  co_return true;
 }
 
-// `accepts_damaged_records` accepts an index whose chunk has a record with a wrong checksum, and
+// `accepts_damaged_records` accepts an index in a wrong chunk if it is certainly current, and
 // takes an index that fails its own checksum from the index copy.
 Task<Result<FileIndexes>> VerifyIndexChunks(StorageContext& context, const FileSetEntry& entry,
                                             std::optional<WorkClass> work_class,
@@ -66,19 +82,20 @@ Task<Result<FileIndexes>> VerifyIndexChunks(StorageContext& context, const FileS
       indexes.bytes.append(range.CountIndexBytes(), '\0');
       continue;
     }
-    if (std::vector<IndexEntry> entries; !index && accepts_damaged_records &&
-                                         file.index_copy_offset() &&
-                                         !co_await unverified_reader.ReadIndex(section, entries)) {
-      // The caller keeps the index copy only if it also equals the indexes of all other sections.
-      ReportRepairableDamage(context, file.data_file(), index.error());
-      index = co_await unverified_reader.ReadIndexCopy(range);
-    }
-    if (!index && accepts_damaged_records &&
-        ReportRepairableDamage(context, file.data_file(), index.error()) &&
-        co_await unverified_reader.HasVisibleDamage(section.offset + section.tag) &&
-        (file.salt() != 0 ||
-         !co_await HasForeignRecord(unverified_reader, context.hasher, section))) {
-      index = co_await unverified_reader.ReadSectionIndexes(range);
+    if (!index && accepts_damaged_records) {
+      std::vector<IndexEntry> entries;
+      const bool uses_copy =
+          file.index_copy_offset() && !co_await unverified_reader.ReadIndex(section, entries);
+      if (ReportRepairableDamage(context, file.data_file(), index.error()) || uses_copy) {
+        // The caller keeps the index copy only if it also equals the indexes of all other sections.
+        Result<std::string> unverified =
+            co_await (uses_copy ? unverified_reader.ReadIndexCopy(range)
+                                : unverified_reader.ReadSectionIndexes(range));
+        if (!unverified || file.salt() != 0 ||
+            co_await IsUnsaltedIndexCurrent(unverified_reader, section, *unverified)) {
+          index = std::move(unverified);
+        }
+      }
     }
     CO_RETURN_IF_ERROR(index);
     indexes.bytes += *index;

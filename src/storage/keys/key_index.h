@@ -26,6 +26,9 @@ enum class ReadScope {
   // Like kAnyCopy, but the value may be outdated, so it is never cached. The name matches the
   // digest.
   kName,
+  // Like kThisCopy, but accepts a record from a damaged chunk if it is certainly current: its file
+  // is salted, or the chunk's checksum can be restored. It is not cached.
+  kProven,
   // Like kThisCopy, but accepts a record with a valid checksum from a chunk that has a damaged
   // record or index. Such a record may be outdated, so it is never cached.
   kUnverified,

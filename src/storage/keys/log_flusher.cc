@@ -1,5 +1,7 @@
 #include "storage/keys/log_flusher.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "storage/keys/flush_buffer.h"
@@ -140,8 +142,14 @@ void LogFlusher::BufferRecord(const Record& record, std::string_view encoded, Lo
 }
 
 Task<Status> LogFlusher::WriteSegment(FlushBuffer& buffer) {
+  // Salted tombstones take more space than deleting small unsalted keys frees.
+  const auto is_unsalted = [&](SegmentHandle segment) {
+    return space_.segments()[segment].content.file->salt() == 0;
+  };
+  const bool omits_salt = !buffer.has_put() && space_.context().MustMinimizeGarbage() &&
+                          std::ranges::any_of(space_.segments().listed(), is_unsalted);
   CO_ASSIGN_OR_RETURN(SegmentBuilder builder,
-                      co_await SegmentBuilder::Create(space_, WorkClass::kFlush));
+                      co_await SegmentBuilder::Create(space_, WorkClass::kFlush, omits_salt));
   CO_RETURN_IF_ERROR(co_await buffer.WriteTo(builder));
   CO_ASSIGN_OR_RETURN(const SegmentHandle segment, co_await builder.Finish());
 

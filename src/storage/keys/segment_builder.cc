@@ -2,9 +2,11 @@
 
 namespace pinkv {
 
-Task<Result<SegmentBuilder>> SegmentBuilder::Create(KeySpace& space, WorkClass work_class) {
-  CO_ASSIGN_OR_RETURN(auto file, co_await SectionFileWriter::Create(
-                                     space.context().files, FileKind::kValueSegment, work_class));
+Task<Result<SegmentBuilder>> SegmentBuilder::Create(KeySpace& space, WorkClass work_class,
+                                                    bool omits_salt) {
+  CO_ASSIGN_OR_RETURN(
+      auto file, co_await SectionFileWriter::Create(space.context().files, FileKind::kValueSegment,
+                                                    work_class, omits_salt));
   co_return SegmentBuilder(space, std::move(file));
 }
 

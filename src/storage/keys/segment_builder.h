@@ -20,7 +20,8 @@ inline uint64_t GetWorkerStepBytes(const StorageContext& context) {
 
 class SegmentBuilder {
  public:
-  static Task<Result<SegmentBuilder>> Create(KeySpace& space, WorkClass work_class);
+  static Task<Result<SegmentBuilder>> Create(KeySpace& space, WorkClass work_class,
+                                             bool omits_salt = false);
 
   // Returns how far size() may grow before the next Flush, and allocates the buffers for that or
   // for `expected_bytes`. A worker thread may then call the next four functions.

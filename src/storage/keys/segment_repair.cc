@@ -110,8 +110,11 @@ std::vector<SegmentHandle> SelectInputsAroundDamage(const KeySpace& space,
   const auto get_file = [&](SegmentHandle segment) -> const DataFile& {
     return *space.segments()[segment].content.file->data_file();
   };
+  std::vector<SegmentHandle> conversion;
   for (const SegmentHandle segment : space.segments().listed()) {
-    if (repair->IsRepairDue(get_file(segment))) return {segment};
+    if (!repair->IsRepairDue(get_file(segment))) continue;
+    if (repair->HasReportedDamage(get_file(segment))) return {segment};
+    if (conversion.empty()) conversion = {segment};
   }
   // The plan may rely on all of its inputs to make progress, so a remainder could repeat forever.
   const auto is_damaged = [&](SegmentHandle input) { return repair->IsDamaged(get_file(input)); };
@@ -120,7 +123,7 @@ std::vector<SegmentHandle> SelectInputsAroundDamage(const KeySpace& space,
       return space.segments()[input].usage.garbage_bytes() == 0;
     });
   }
-  return planned;
+  return planned.empty() ? conversion : planned;
 }
 
 Task<Result<std::vector<IndexEntry>>> RebuildIndex(KeySpace& space, SegmentHandle segment,
@@ -195,14 +198,17 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
     co_return EncodePaddedRecord(record, entry.record_size, /*is_lost=*/false);
   }
 
-  const LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), *file)};
+  LostRecord lost{slot, entry.digest, FindOriginalChecksum(stored.view(), *file)};
+  // The checksum of an outdated record would select its version in a closed copy.
+  const bool is_checksum_unverified = file->salt() == 0 && !was_lost;
   const auto restore_record = [&](std::string_view encoded) {
     // No transfer may take the marker from the checkpoint that still has this file.
     if (was_lost) context.repair->ReportDamage(data_file, MakeRecoverableLossError(slot));
     return EncodeRestoredRecord(encoded, entry.record_size);
   };
   const ClosedRecords& closed_records = context.repair->closed_records();
-  if (const auto closed = closed_records.find(lost); closed != closed_records.end()) {
+  if (const auto closed = closed_records.find(lost);
+      closed != closed_records.end() && !is_checksum_unverified) {
     LogInfo("restoring a lost value of slot {} from a closed copy", slot);
     co_return restore_record(closed->second);
   }
@@ -228,6 +234,12 @@ Task<Result<std::string>> RecoverRecord(KeySpace& space, SegmentHandle segment, 
     LogError("no copy can read the value of {} in slot {}: {}",
              key ? fmt::format("key {:?}", *key) : "a key", slot, damage);
     context.runtime.ReachProbe("repair.record_lost");
+  }
+  if (ValueSegmentReader reader(context, file, ValueSegmentReader::Access::kUnverified,
+                                WorkClass::kCompaction);
+      is_checksum_unverified && lost.checksum != 0 &&
+      !co_await reader.CanRestoreChunkAt(entry.file_offset)) {
+    lost.checksum = 0;
   }
   entry.is_lost = true;
   co_return EncodePaddedMarker(remainder, entry.record_size, lost.checksum);

@@ -13,7 +13,8 @@
 
 namespace pinkv {
 
-// The oldest damaged segment whose repair is due, or else the intact ones of `planned`.
+// The oldest damaged segment whose repair is due, or else the intact ones of `planned`, or else the
+// oldest one that is to be converted.
 std::vector<SegmentHandle> SelectInputsAroundDamage(const KeySpace& space,
                                                     std::vector<SegmentHandle> planned);
 

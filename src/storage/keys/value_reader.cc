@@ -104,8 +104,9 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
     record = co_await ReadFromDisk(stored, storage);
   }
   if (!record) [[unlikely]] {
-    if (scope == ReadScope::kUnverified && stored.file && IsMediaError(record.error())) {
-      co_return co_await ReadFromDamagedChunk(stored, storage);
+    if ((scope == ReadScope::kProven || scope == ReadScope::kUnverified) && stored.file &&
+        IsMediaError(record.error())) {
+      co_return co_await ReadFromDamagedChunk(stored, storage, scope);
     }
     if (!uses_peers || !IsRepairable(record.error())) co_return record;
     // The other copy may need its own permit to answer, while it waits for this one.
@@ -208,30 +209,47 @@ Task<Result<PutRecord>> ValueReader::ReadFromLog(const StoredRecord& stored, Buf
 }
 
 Task<Result<PutRecord>> ValueReader::ReadFromDamagedChunk(const StoredRecord& stored,
-                                                          Buffer& storage) {
+                                                          Buffer& storage, ReadScope scope) {
   const SectionFile& file = *stored.file;
   const uint64_t offset = stored.entry.location().offset();
   const uint64_t max_size = DecodeSizeClass(stored.entry.size_class);
   CO_ASSIGN_OR_RETURN(
       const PutRecord record,
       CheckDigest(stored, co_await ReadUnverifiedRecordAt(file, offset, max_size, storage)));
-  // The record may span several chunks, of which a later one is damaged.
+  if (file.salt() != 0) co_return record;
   const uint64_t end = offset + (record.value.end() - storage.view().begin());
-  const Result<Buffer> intact = co_await file.ReadVerified({offset, end}, 0, 1);
-  if (intact && offset + intact->size() >= end) co_return record;
-  const uint64_t chunk_offset = file.FindChunk(offset + (intact ? intact->size() : 0)).begin;
-  const std::pair chunk(file.data_file()->id(), chunk_offset);
-  if (inspected_chunk_ == chunk || (!intact && intact.error().code == ErrorCode::kIo)) {
-    co_return record;
+  for (uint64_t next_offset = offset; next_offset < end;) {
+    const FileRange chunk = file.FindChunk(next_offset);
+    next_offset = chunk.end;
+    const Result<Buffer> intact = co_await file.ReadVerified(chunk);
+    if (intact) continue;
+    if (intact.error().code != ErrorCode::kCorruption) {
+      if (scope == ReadScope::kUnverified) continue;
+      co_return std::unexpected(intact.error());
+    }
+    if (!co_await IsDamagedChunkAcceptable(stored.file, chunk.begin, scope)) {
+      co_return MakeError(ErrorCode::kCorruption,
+                          "the chunk at offset {} of {} may have outdated records", chunk.begin,
+                          file.data_file()->path());
+    }
   }
-  ValueSegmentReader reader(context_, stored.file, ValueSegmentReader::Access::kUnverified,
-                            std::nullopt);
-  if (!co_await reader.HasVisibleDamage(chunk_offset)) {
-    co_return MakeError(ErrorCode::kCorruption, "the chunk at offset {} of {} has outdated records",
-                        chunk_offset, file.data_file()->path());
-  }
-  inspected_chunk_ = chunk;
   co_return record;
+}
+
+Task<bool> ValueReader::IsDamagedChunkAcceptable(SectionFileRef file, uint64_t chunk_offset,
+                                                 ReadScope scope) {
+  const std::pair chunk(file->data_file()->id(), chunk_offset);
+  if (const auto last = inspected_chunks_.find(scope);
+      last != inspected_chunks_.end() && last->second.first == chunk) {
+    co_return last->second.second;
+  }
+  ValueSegmentReader reader(context_, std::move(file), ValueSegmentReader::Access::kUnverified,
+                            std::nullopt);
+  const bool is_acceptable =
+      co_await (scope == ReadScope::kProven ? reader.CanRestoreChunkAt(chunk_offset)
+                                            : reader.HasVisibleDamage(chunk_offset));
+  inspected_chunks_[scope] = {chunk, is_acceptable};
+  co_return is_acceptable;
 }
 
 Result<PutRecord> ValueReader::CheckDigest(const StoredRecord& stored,

@@ -1,6 +1,7 @@
 // The values of one key index: from the cache, from disk, or from another copy.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -49,8 +50,11 @@ class ValueReader {
   // Reports an error to the repair source or the store.
   Task<Result<PutRecord>> ReadFromDisk(const StoredRecord& stored, Buffer& storage);
   Task<Result<PutRecord>> ReadFromLog(const StoredRecord& stored, Buffer& storage);
-  // For ReadScope::kUnverified, after ReadFromDisk has failed.
-  Task<Result<PutRecord>> ReadFromDamagedChunk(const StoredRecord& stored, Buffer& storage);
+  // For ReadScope::kProven and kUnverified, after ReadFromDisk has failed.
+  Task<Result<PutRecord>> ReadFromDamagedChunk(const StoredRecord& stored, Buffer& storage,
+                                               ReadScope scope);
+  // Whether `scope` accepts the records with valid checksums of a wrong chunk of an unsalted file.
+  Task<bool> IsDamagedChunkAcceptable(SectionFileRef file, uint64_t chunk_offset, ReadScope scope);
   // Fails unless `record` belongs to the key.
   Result<PutRecord> CheckDigest(const StoredRecord& stored, Result<PutRecord> record) const;
   // Reads from the less busy disk, and from another one too if that read is late. Returns nullopt
@@ -70,8 +74,9 @@ class ValueReader {
   RecordLog& log_;
   const LogFlusher& flusher_;
   ValueCache cache_;
-  // The last chunk with visible damage. A repair asks for its records one after another.
-  std::optional<std::pair<FileId, uint64_t>> inspected_chunk_;
+  // The last result of IsDamagedChunkAcceptable for each scope, by file and offset. A repair asks
+  // for the records of a chunk one after another.
+  std::map<ReadScope, std::pair<std::pair<FileId, uint64_t>, bool>> inspected_chunks_;
   size_t hedged_read_count_ = 0;  // The running calls of RunLocalRead.
   Semaphore large_read_mutex_;    // Bounds the memory of concurrent reads.
   TaskScope scope_;

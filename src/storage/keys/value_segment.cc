@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/files/chunk_restoration.h"
 
 namespace pinkv {
 namespace {
@@ -150,7 +151,7 @@ uint64_t ValueSegmentWriter::Add(SlotId slot, const IndexEntry& entry,
     file_->Append(stored_record.substr(kRecordChecksumBytes));
   }
   IndexEntry counted = entry;
-  // Older versions read unsalted files, and would misread the count.
+  // The index entries of an unsalted file have no count.
   counted.member_count = file_->salt() == 0 ? 0 : FindMemberCount(entry, stored_record);
   AppendIndexEntry(open_block_, counted);
   if (open_block_.size() >= kIndexBlockBytes) EndIndexBlock();
@@ -275,6 +276,32 @@ Task<bool> ValueSegmentReader::HasVisibleDamage(uint64_t offset) {
     }
   }
   co_return false;
+}
+
+Task<bool> ValueSegmentReader::CanRestoreChunkAt(uint64_t offset) {
+  const FileRange chunk = file_->FindChunk(offset);
+  const Section section = *file_->sections().FindSectionAt(offset);
+  std::vector<ChunkPart> parts;
+  const auto add_part = [&](FileRange range, std::function<bool(std::string_view)> is_intact) {
+    if (range.begin < chunk.end && range.end > chunk.begin) {
+      parts.push_back({range, std::move(is_intact)});
+    }
+  };
+  add_part(
+      {section.offset + section.tag, section.offset + section.size}, [&](std::string_view index) {
+        return IndexDecoder(section, file_->salt(), index).VisitEntries([](const IndexEntry&) {});
+      });
+  std::vector<IndexEntry> entries;
+  if (!co_await ReadIndex(section, entries)) entries.clear();
+  for (const IndexEntry& entry : entries) {
+    if (entry.kind != IndexEntryKind::kPut) continue;
+    add_part({entry.file_offset, entry.file_offset + kRecordChecksumBytes + entry.record_size},
+             [&](std::string_view stored) {
+               const Result<PutRecord> record = DecodeStoredRecord(stored, *file_, 0);
+               return record || record.error().code == ErrorCode::kDataLoss;
+             });
+  }
+  co_return co_await CanRestoreChunk(context_.runtime, *file_, chunk, parts);
 }
 
 Task<Result<std::string_view>> ValueSegmentReader::ReadStoredRecord(const IndexEntry& entry) {

@@ -95,6 +95,8 @@ class ValueSegmentReader {
   // unreadable or fails its own checksum. If not, a wrong chunk checksum means outdated bytes.
   // Always true in a salted file, where those fail too. Requires Access::kUnverified.
   Task<bool> HasVisibleDamage(uint64_t offset);
+  // CanRestoreChunk for the chunk that contains `offset`. Requires Access::kUnverified.
+  Task<bool> CanRestoreChunkAt(uint64_t offset);
   // The undecoded stored record of a kPut entry from the last ReadIndex. Valid until the next
   // call.
   Task<Result<std::string_view>> ReadStoredRecord(const IndexEntry& entry);

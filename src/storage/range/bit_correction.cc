@@ -5,35 +5,6 @@
 #include "base/checksum.h"
 
 namespace pinkv::range {
-namespace {
-
-constexpr size_t kCorrectedBytesPerStep = 32;
-
-Task<bool> CorrectByte(Executor& executor, std::span<char> bytes, bool is_single_bit,
-                       std::function<bool()> is_intact) {
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    if (!is_single_bit || index % kCorrectedBytesPerStep == 0) co_await executor.Yield();
-    const char stored = bytes[index];
-    for (int mask = 1; mask <= UINT8_MAX; mask += is_single_bit ? mask : 1) {
-      bytes[index] = static_cast<char>(stored ^ mask);
-      if (is_intact()) co_return true;
-    }
-    bytes[index] = stored;
-  }
-  co_return false;
-}
-
-}  // namespace
-
-Task<bool> CorrectFlippedBit(Executor& executor, std::span<char> bytes,
-                             std::function<bool()> is_intact) {
-  return CorrectByte(executor, bytes, /*is_single_bit=*/true, std::move(is_intact));
-}
-
-Task<bool> CorrectWrongByte(Executor& executor, std::span<char> bytes,
-                            std::function<bool()> is_intact) {
-  return CorrectByte(executor, bytes, /*is_single_bit=*/false, std::move(is_intact));
-}
 
 Task<Result<std::string>> ReadCorrectedBytes(Executor& executor, SectionFileRef file,
                                              Section section, uint64_t begin, uint64_t end) {

@@ -10,15 +10,14 @@
 
 namespace pinkv::range {
 
-enum class ChunkDamage {
-  kInvisible,   // Every block has a valid checksum, so some are outdated.
-  kAtBoundary,  // No block before `boundary` shows that the bytes after it are current.
-  kVisible,
-};
+// In each function, `indexes` are those of one section, and `chunk` is one of its chunks.
 
-// `indexes` are those of one section, and `chunk` is one of its chunks.
-Task<ChunkDamage> InspectChunk(Executor& executor, std::span<const GroupIndex> indexes,
-                               FileRange chunk, uint64_t boundary = 0);
+// False if `chunk` is wrong although every block has a valid checksum, so that some are outdated.
+Task<bool> HasDamagedBlock(std::span<const GroupIndex> indexes, FileRange chunk);
+
+// CanRestoreChunk with the blocks as parts.
+Task<bool> VerifyWithCorrectedBlocks(Executor& executor, std::span<const GroupIndex> indexes,
+                                     FileRange chunk);
 
 // Whether `chunk` has its checksum once its damaged blocks are rebuilt from other copies' versions.
 // That proves that the rest of it is current.

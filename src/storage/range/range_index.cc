@@ -76,11 +76,17 @@ void RangeIndex::AdoptRunVersion(std::span<const range::RunRef> runs) {
   }
 }
 
-bool RangeIndex::HasOlderVersion(const SectionFile& file) const {
-  return range::SelectRunVersion(context_) == range::RunVersion::kVersion2 &&
-         std::ranges::any_of(runs_.GetRuns(), [&](const range::RunRef& run) {
-           return run->HasVersion(range::RunVersion::kVersion1, &file);
-         });
+std::set<const SectionFile*> RangeIndex::ListOlderVersionFiles() const {
+  const range::RunVersion written_version = range::SelectRunVersion(context_);
+  std::set<const SectionFile*> files;
+  for (const range::RunRef& run : runs_.GetRuns()) {
+    for (const range::SlotRunRef& part : run->parts()) {
+      for (const auto& group : part->groups) {
+        if (group->version < written_version) files.insert(group->file.get());
+      }
+    }
+  }
+  return files;
 }
 
 range::RunRepair::Hooks RangeIndex::CreateRepairHooks(LivenessCheck is_live) {

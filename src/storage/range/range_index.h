@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -173,8 +174,8 @@ class RangeIndex {
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;
 
-  // Whether `file` has a run of a version that is no longer written.
-  bool HasOlderVersion(const SectionFile& file) const;
+  // The files of runs whose version is no longer written.
+  std::set<const SectionFile*> ListOlderVersionFiles() const;
 
   // Requires StorageContext::repair.
   range::RunRepair& repair() { return repair_; }

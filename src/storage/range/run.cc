@@ -77,9 +77,9 @@ Run::Run(std::vector<SlotRunRef> parts) : parts_(std::move(parts)) {
   ListFiles();
 }
 
-bool Run::HasVersion(RunVersion version, const SectionFile* file) const {
+bool Run::HasVersion(RunVersion version) const {
   const auto is_match = [&](const std::shared_ptr<const BlockGroup>& group) {
-    return group->version == version && (file == nullptr || group->file.get() == file);
+    return group->version == version;
   };
   return std::ranges::any_of(
       parts_, [&](const SlotRunRef& part) { return std::ranges::any_of(part->groups, is_match); });

@@ -49,8 +49,8 @@ class Run {
   uint64_t dropped_bytes() const { return dropped_bytes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   int64_t member_count() const { return member_count_; }
-  // Whether a group has `version`. With `file`, only the groups in that file count.
-  bool HasVersion(RunVersion version, const SectionFile* file = nullptr) const;
+  // Whether a group has `version`.
+  bool HasVersion(RunVersion version) const;
   // Binds the indexes of unsalted files to the checkpoint. See docs/formats/range-run.md.
   uint64_t ComputeTag(uint16_t run_index) const;
   // Whether the indexes are those for which `tag` was computed. Returns nullopt for the tag of an

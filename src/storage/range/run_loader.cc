@@ -99,36 +99,37 @@ Task<Status> LoadIndexes(Executor& executor, RepairSource* repair, LoadedSection
   co_return {};
 }
 
-// Fails if a lost write may have left the index of an older run in `loaded`. Without the result of
-// Run::MatchesTag in `is_current`, only the neighbouring blocks are evidence.
+// Whether the checksum of the wrong `chunk` can be restored, which rules out a lost write.
+Task<bool> IsChunkCurrent(Executor& executor, RepairSource* repair, const LoadedSection& loaded,
+                          FileRange chunk, std::span<const RunRef> older_runs) {
+  if (co_await VerifyWithCorrectedBlocks(executor, loaded.indexes, chunk)) co_return true;
+  // A salvage has no other copy to replace this one, and treats the run as unverified.
+  if (repair == nullptr)
+    co_return loaded.corrects_indexes&& co_await HasDamagedBlock(loaded.indexes, chunk);
+  while (!co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk, older_runs)) {
+    if (!repair->RequireMoreCandidates()) co_return false;
+  }
+  co_return true;
+}
+
+// Fails if a lost write may have left the index of an older run in `loaded`. `is_current` is the
+// result of Run::MatchesTag.
 Task<Status> CheckUnverifiedIndexes(Executor& executor, RepairSource* repair,
                                     const LoadedSection& loaded, std::optional<bool> is_current,
                                     std::span<const RunRef> older_runs) {
   for (const FileRange index : loaded.unverified_indexes) {
-    const Result<Buffer> intact = co_await loaded.file->ReadVerified(index, 0, 1);
-    if (intact && intact->size() >= index.size()) continue;
-    const FileRange chunk = loaded.file->FindChunk(index.begin + (intact ? intact->size() : 0));
-    const auto error = loaded.DescribeError(
-        ErrorCode::kCorruption,
-        fmt::format("the chunk at offset {}, which has a block index, is damaged", chunk.begin));
-    if (is_current == false) co_return error;
-    ChunkDamage damage = ChunkDamage::kVisible;
-    // A read error says nothing about the checksum.
-    if (!is_current && (intact || intact.error().code != ErrorCode::kIo)) {
-      // Without `repair`, as in a salvage, no other copy replaces this one.
-      const uint64_t boundary = repair != nullptr ? AlignDown(index.begin, kBlockSize) : 0;
-      damage = co_await InspectChunk(executor, loaded.indexes, chunk, boundary);
-      while (damage == ChunkDamage::kAtBoundary && repair != nullptr) {
-        if (co_await VerifyWithRebuiltBlocks(executor, *repair, loaded.indexes, chunk,
-                                             older_runs)) {
-          damage = ChunkDamage::kVisible;
-        } else if (!repair->RequireMoreCandidates()) {
-          break;
-        }
-      }
+    for (uint64_t offset = index.begin; offset < index.end;) {
+      const FileRange chunk = loaded.file->FindChunk(offset);
+      offset = chunk.end;
+      if (co_await loaded.file->ReadVerified(chunk)) continue;
+      const auto error = loaded.DescribeError(
+          ErrorCode::kCorruption,
+          fmt::format("the chunk at offset {}, which has a block index, is damaged", chunk.begin));
+      if (is_current == false ||
+          (!is_current && !co_await IsChunkCurrent(executor, repair, loaded, chunk, older_runs)))
+        co_return error;
+      if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());
     }
-    if (damage != ChunkDamage::kVisible) co_return error;
-    if (repair != nullptr) repair->ReportDamage(loaded.file->data_file(), error.error());
   }
   co_return {};
 }
@@ -205,7 +206,7 @@ Task<bool> HasVisibleDamage(Executor& executor, SectionFileRef file, FileRange c
   if (file->salt() != 0) co_return true;
   LoadedSection loaded{.file = file, .section = *file->sections().FindSectionAt(chunk.begin)};
   if (!co_await LoadIndexes(executor, nullptr, loaded)) co_return true;
-  co_return co_await InspectChunk(executor, loaded.indexes, chunk) != ChunkDamage::kInvisible;
+  co_return co_await HasDamagedBlock(loaded.indexes, chunk);
 }
 
 }  // namespace pinkv::range

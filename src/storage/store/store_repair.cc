@@ -186,8 +186,15 @@ bool StoreRepair::StartRepairs() {
   return true;
 }
 
-bool StoreRepair::HasOlderRunVersion(const SectionFile& file) const {
-  return core_.IsReadable() && core_.ranges->HasOlderVersion(file);
+std::vector<FileRef> StoreRepair::ListOlderFormatFiles() const {
+  if (!core_.IsReadable()) return {};
+  const std::set<const SectionFile*> older_runs = core_.ranges->ListOlderVersionFiles();
+  std::vector<FileRef> files;
+  for (const FileSetEntry& entry : core_.leases->current_checkpoint().files) {
+    if (entry.file->salt() == 0 || older_runs.contains(entry.file.get()))
+      files.push_back(entry.file->data_file());
+  }
+  return files;
 }
 
 Task<LossAudit> StoreRepair::AuditLosses() {

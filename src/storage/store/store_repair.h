@@ -84,8 +84,9 @@ class StoreRepair {
   // checkpoint that releases the file. Returns false if no repair is left: the damaged files
   // have been replaced, and only a lease, a reader or an import keeps them.
   bool StartRepairs();
-  // Whether a rewrite of `file` would give it a newer run version.
-  bool HasOlderRunVersion(const SectionFile& file) const;
+  // The files of the current checkpoint without a salt, or with a run version that is no longer
+  // written. Empty unless the store is complete.
+  std::vector<FileRef> ListOlderFormatFiles() const;
   // Asks the other copies for all lost data, and starts to restore what they have.
   Task<LossAudit> AuditLosses();
   // Rewrites a damaged manifest or import table from memory.

@@ -67,6 +67,14 @@ std::optional<Duration> EstimateTimeLeft(const Json& operation, UnixMillis now) 
       std::min<Seconds>(elapsed * 1ms * (bytes_total / bytes_done - 1), 999h));
 }
 
+std::string FormatOlderFormats(const Json& status) {
+  if (!status.contains("older_formats") || status.at("shards").empty()) return "";
+  const int64_t file_count = status.at("older_formats").at("file_count");
+  if (file_count > 0) return fmt::format(" {} files of older formats remain.", file_count);
+  const bool are_all_known = status.at("older_formats").at("unknown_copy_count") == 0;
+  return are_all_known ? " No copy has a file of an older format." : "";
+}
+
 std::string FormatActivity(const Json& status) {
   size_t active_count = 0;
   std::optional<Duration> time_left;
@@ -82,9 +90,9 @@ std::string FormatActivity(const Json& status) {
     const std::string detail = status.value(key, "");
     if (!detail.empty()) warnings += fmt::format("Warning: {}.\n", detail);
   }
-  return fmt::format("{}{} operations in progress{}. Leases pin {}.\n", warnings, active_count,
+  return fmt::format("{}{} operations in progress{}. Leases pin {}.{}\n", warnings, active_count,
                      time_left ? ", about " + FormatDuration(*time_left) + " left" : "",
-                     FormatSize(lease_bytes));
+                     FormatSize(lease_bytes), FormatOlderFormats(status));
 }
 
 // Unless `lists_all`, one row stands for all conditions of its name and severity.

@@ -1,7 +1,7 @@
 #include "tools/salvage/directory_recovery.h"
 
 #include "base/checksum.h"
-#include "storage/range/bit_correction.h"
+#include "storage/files/chunk_restoration.h"
 #include "tools/salvage/source_copy.h"
 
 namespace pinkv::salvage {
@@ -35,7 +35,7 @@ Task<std::optional<SectionDirectory>> RecoverDirectory(Executor& executor, const
   };
   if (!location) {
     location = LocateDirectory(tail);
-    if (!location || !co_await range::CorrectFlippedBit(
+    if (!location || !co_await CorrectFlippedBit(
                          executor, std::span(tail).subspan(location->offset, location->size),
                          [&] { return ComputeChecksum(get_encoding()) == checksum; })) {
       co_return std::nullopt;

@@ -1,17 +1,13 @@
-"""Files that 0.3.0 wrote have no salt and no second index, until the scrubber has rewritten them.
+"""Files that 0.3.0 wrote have no salt and no second index, until they have been converted.
 
-Promises: D1, a copy with a damaged file keeps serving; G9, it never answers from damaged data;
-D5, member counts work on lost data.
+Promises: D1, a copy with a damaged file keeps serving; D5, member counts work on lost data.
 Trigger: the cluster starts on the data of 0.3.0, with the damage that the argument names:
   index       Two bytes at the first collection id of a range index on n1.
   block       Entries of the block before that index, while n2 and n3 stay down.
-  lost-write  On n1 a record is that of an older file, and its chunk has a flipped bit too. The
-              same record is damaged on n2 and n3.
   collection  One byte of a small hash, on every copy.
 `--control` omits the damage.
 """
 
-import ctypes
 import io
 import re
 import shutil
@@ -25,11 +21,7 @@ from multi_host_cluster import flip_bits, run_script
 
 ARCHIVE_PATH = REPOSITORY_ROOT / "tests/cluster/released/0.3.0.tar.xz"
 BLOCK_BYTES = 4096
-KEY = b"key:500"
 SMALL_HASH_MEMBER_COUNT = 4
-OLD_VALUE, NEW_VALUE = b"500.1;" * 200, b"500.2;" * 200
-# The kind, flags and slot of a record, and the sizes of its key and value.
-HEADER_BYTES = 7
 
 
 def read_varint(stream):
@@ -53,27 +45,6 @@ def damage_range_file(directory, distances_from_index):
     _, index_offset = read_varint(entry), read_varint(entry)
     for distance in distances_from_index:
         flip_bits(path, index_offset + distance)
-
-
-def find_value(directory, value):
-    return next(
-        (path, offset)
-        for path in list_files(directory, ".values")
-        if (offset := path.read_bytes().find(value)) >= 0
-    )
-
-
-def lose_write(directory):
-    path, offset = find_value(directory / "n1", NEW_VALUE)
-    record_offset = offset - HEADER_BYTES - len(KEY)
-    record = path.read_bytes()[record_offset:offset] + OLD_VALUE
-    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits(record, ctypes.c_size_t(len(record)))
-    with path.open("r+b") as file:
-        file.seek(record_offset - 4)
-        file.write(checksum.to_bytes(4, "little", signed=True) + record)
-    flip_bits(path, offset + len(NEW_VALUE) + 8)
-    for name in ("n2", "n3"):
-        flip_bits(*find_value(directory / name, NEW_VALUE))
 
 
 def check_start_without_peers(cluster, is_control):
@@ -126,25 +97,15 @@ def check_promise(options):
             return check_start_without_peers(cluster, options.control)
         if options.damage == "collection":
             return check_count_of_lost_collection(cluster, options.control)
-        if options.control:
-            pass
-        elif options.damage == "lost-write":
-            lose_write(cluster.directory)
-        else:
+        if not options.control:
             damage_range_file(cluster.directory / "n1", (4, 5))
         cluster.start_cluster()
         time.sleep(3)
         closed_count = int(".damaged" in cluster.read_log("n1"))
-        try:
-            value = cluster.create_client().execute_command("GET", KEY)
-        except ReplyError as error:
-            value = str(error)
-    return closed_count > 0 or value == OLD_VALUE, f"closed: {closed_count}; GET: {value[:20]}"
+    return closed_count > 0, f"closed: {closed_count}"
 
 
 run_script(
     check_promise,
-    lambda parser: parser.add_argument(
-        "damage", choices=["index", "block", "lost-write", "collection"]
-    ),
+    lambda parser: parser.add_argument("damage", choices=["index", "block", "collection"]),
 )

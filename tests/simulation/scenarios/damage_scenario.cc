@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/async/state_file.h"
+#include "storage/store/manifest.h"
+
 namespace pinkv {
 namespace {
 
@@ -76,6 +79,28 @@ void DamageText(SimulatedNode& node, std::string_view suffix, std::string_view t
     }
   }
   PINKV_CHECK(count > 0, "no {} file on {} contains {:?}", suffix, node.name(), text);
+}
+
+namespace {
+
+Task<Status> ClearTags(Runtime& runtime, std::string directory) {
+  StateFile file(runtime, std::move(directory), kManifestName, kManifestFormatVersion,
+                 kSaltedManifestFormatVersion);
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file.Read());
+  CO_ASSIGN_OR_RETURN(Manifest manifest, Decode<Manifest>(content.value()));
+  for (StoredCheckpoint::Entry& entry : manifest.checkpoint.files) {
+    const bool is_value_segment = entry.tag >> 32 == (entry.checksum >> 32 | 1);
+    entry.tag = is_value_segment ? 0 : entry.tag & UINT16_MAX;  // A run keeps its position.
+  }
+  co_return co_await file.Write(Encode(manifest));
+}
+
+}  // namespace
+
+void ClearCheckpointTags(Simulation& simulation, SimulatedNode& node,
+                         const std::string& file_path) {
+  const std::string directory = file_path.substr(0, file_path.rfind('/'));
+  EXPECT_TRUE(simulation.RunTask(node.machine(), ClearTags(node.machine(), directory)));
 }
 
 }  // namespace pinkv

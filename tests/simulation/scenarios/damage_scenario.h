@@ -36,4 +36,8 @@ size_t CountDirectories(const SimulatedNode& node, std::string_view suffix);
 // Flips a bit of each occurrence of `text` in those files. Aborts if there is none.
 void DamageText(SimulatedNode& node, std::string_view suffix, std::string_view text);
 
+// Leaves the manifest beside `file_path` without the checksums of its files' indexes, as version
+// 0.3 wrote it. `node` is stopped.
+void ClearCheckpointTags(Simulation& simulation, SimulatedNode& node, const std::string& file_path);
+
 }  // namespace pinkv

@@ -1,9 +1,7 @@
 // Damage in a range run at the first start after an upgrade: without a salt, and without a tag.
 #include <gmock/gmock.h>
 
-#include "runtime/async/state_file.h"
 #include "simulation/scenarios/damage_scenario.h"
-#include "storage/store/manifest.h"
 
 namespace pinkv {
 namespace {
@@ -34,9 +32,7 @@ class FirstStartScenario : public Scenario {
     }
     for (SimulatedNode& node : nodes()) node.Crash();
     for (size_t index = 0; index < paths_.size(); ++index) {
-      SimulatedMachine& machine = nodes()[index].machine();
-      const std::string directory = paths_[index].substr(0, paths_[index].rfind('/'));
-      EXPECT_TRUE(simulation().RunTask(machine, ClearTags(machine, directory)));
+      ClearCheckpointTags(simulation(), nodes()[index], paths_[index]);
     }
   }
 
@@ -86,18 +82,6 @@ class FirstStartScenario : public Scenario {
     for (int index = 1000; index < 1100; index += 2) {
       CallPrimary({"HDEL", "hash", std::to_string(index)});
     }
-  }
-
-  static Task<Status> ClearTags(Runtime& runtime, std::string directory) {
-    StateFile file(runtime, std::move(directory), kManifestName, kManifestFormatVersion,
-                   kSaltedManifestFormatVersion);
-    CO_ASSIGN_OR_RETURN(const std::optional<std::string> content, co_await file.Read());
-    CO_ASSIGN_OR_RETURN(Manifest manifest, Decode<Manifest>(content.value()));
-    for (StoredCheckpoint::Entry& entry : manifest.checkpoint.files) {
-      const bool is_value_segment = entry.tag >> 32 == (entry.checksum >> 32 | 1);
-      entry.tag = is_value_segment ? 0 : entry.tag & UINT16_MAX;  // A run keeps its position.
-    }
-    co_return co_await file.Write(Encode(manifest));
   }
 
   void DamageBytes(size_t node_index, size_t offset) {

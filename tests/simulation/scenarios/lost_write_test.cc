@@ -1,6 +1,7 @@
 // A lost write leaves the bytes of an older file, whose records and blocks have valid checksums.
 #include <gmock/gmock.h>
 
+#include "cluster/metadata/json.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/simulated_operator.h"
 #include "storage/log/repair_source.h"
@@ -84,6 +85,18 @@ class LostWriteScenario : public Scenario {
     std::vector<SimulatedNode*> voters;
     for (const Member& member : GetShard(kShard).members) voters.push_back(&GetNode(member.node));
     return voters;
+  }
+
+  int CountUnsaltedFiles() {
+    int file_count = 0;
+    for (SimulatedNode& node : nodes()) {
+      node.VisitCopies([&](ServedCopy& copy) {
+        for (const auto& entry : copy.store.leases().current_checkpoint().files) {
+          file_count += int{entry.file->salt() == 0};
+        }
+      });
+    }
+    return file_count;
   }
 
   // Stops all nodes, and salvages the voters' copies on the node of the first one.
@@ -412,24 +425,126 @@ TEST_P(LostWriteTest, OutdatedValueIsNotTheLastResort) {
   }
 }
 
-TEST(LostWriteScenario, ScrubberSaltsOlderFiles) {
+// Only the first voter has the record of item 0 with a valid checksum, but it is outdated.
+TEST(LostWriteScenario, OutdatedRecordBesideDamageIsAnErrorBeforeAndAfterTheConversion) {
+  for (const bool is_converted_first : {false, true}) {
+    LostWriteScenario scenario(fmt::format("converted first {}", is_converted_first),
+                               /*is_salted=*/false);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    scenario.WriteVersion(1, /*is_hash=*/false);
+    const std::string old_content =
+        voters[0]->disk().ReadFile(scenario.FindFile(*voters[0], scenario.MakeValue(1, 0))).value();
+    scenario.WriteVersion(2, /*is_hash=*/false);
+    scenario.RestartNodes();
+    const std::string value = scenario.MakeValue(2, 0);
+    const std::string path = scenario.FindFile(*voters[0], value);
+    const std::string content = voters[0]->disk().ReadFile(path).value();
+    const size_t begin = AlignDown(content.find(value), kBlockSize);
+    scenario.RestoreBytes(*voters[0], path, old_content, begin, begin + kBlockSize);
+    voters[0]->FlipBit(path, content.find("<version", begin == 0 ? 2 * kBlockSize : 0), 0);
+    for (const int index : {1, 2}) DamageText(*voters[index], ".values", value);
+
+    const auto expect_only_item_0_lost = [&] {
+      for (SimulatedNode* voter : voters) {
+        for (int index = 0; index < kItemCount; ++index) {
+          ASSERT_THAT(scenario.CallCopy(*voter, kShard, {"GET", scenario.MakeItemKey(index)}),
+                      HasSubstr(index == 0 ? "ERR data loss" : scenario.MakeValue(2, index)));
+        }
+      }
+    };
+    if (!is_converted_first) expect_only_item_0_lost();
+    scenario.RunFor(90s);
+    ASSERT_EQ(scenario.CountUnsaltedFiles(), 0);
+    EXPECT_TRUE(voters[0]->disk().Exists(path + ".kept"));
+    scenario.RestartNodes();
+    expect_only_item_0_lost();
+  }
+}
+
+// A flipped bit can be undone, which proves the other records. Two wrong bytes cannot.
+TEST(LostWriteScenario, LastUnsaltedRecordIsUsedOnlyIfItsChunkCanBeRestored) {
+  for (const size_t wrong_byte_count : {1, 2}) {
+    LostWriteScenario scenario(fmt::format("{} wrong bytes", wrong_byte_count),
+                               /*is_salted=*/false);
+    const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+    scenario.WriteVersion(1, /*is_hash=*/false);
+    scenario.RestartNodes();
+    for (const int index : {1, 2}) DamageText(*voters[index], ".values", scenario.MakeValue(1, 0));
+    const std::string path = scenario.FindFile(*voters[0], scenario.MakeValue(1, 1));
+    const size_t offset = voters[0]->disk().ReadFile(path)->find(scenario.MakeValue(1, 1));
+    for (size_t distance = 0; distance < wrong_byte_count; ++distance)
+      voters[0]->FlipBit(path, offset + distance, 0);
+    for (SimulatedNode* voter : voters) {
+      EXPECT_THAT(scenario.CallCopy(*voter, kShard, {"GET", scenario.MakeItemKey(0)}),
+                  HasSubstr(wrong_byte_count == 1 ? scenario.MakeValue(1, 0) : "ERR data loss"));
+    }
+  }
+}
+
+TEST(LostWriteScenario, OutdatedValueIndexBesideDamageIsNotLoadedAtTheFirstStart) {
+  LostWriteScenario scenario("outdated index beside damage", /*is_salted=*/false);
+  SimulatedNode& node = scenario.GetPrimaryNode(kShard);
+  const auto write_keys = [&](int version) {
+    scenario.CallPrimary(
+        {"EVAL", "for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1], 'EXAT', ARGV[2]) end",
+         "1", "{a}", scenario.MakeValue(version, 0), std::to_string(4'000'000'000 + version)});
+    scenario.RunAdminCommand({"verify", "0"});
+    return scenario.FindFile(node, scenario.MakeValue(version, 0));
+  };
+  const std::string old_content = node.disk().ReadFile(write_keys(1)).value();
+  const std::string path = write_keys(2);
+  scenario.RestartNodes([&] {
+    ClearCheckpointTags(scenario.simulation(), node, path);
+    scenario.RestoreBytes(node, path, old_content, kBlockSize, old_content.size() - kBlockSize);
+    node.FlipBit(path, old_content.find("<version"), 0);
+  });
+  for (SimulatedNode* voter : scenario.ListVoterNodes()) {
+    EXPECT_EQ(scenario.CallCopy(*voter, kShard, {"EXPIRETIME", "{a}1"}), "4000000002");
+  }
+}
+
+TEST(LostWriteScenario, CopiesConvertOneAfterAnotherAndStatusCountsTheirFiles) {
+  LostWriteScenario scenario("conversion in turns", /*is_salted=*/false);
+  constexpr int kFileCount = 30;
+  for (int index = 0; index < kFileCount; ++index) {
+    scenario.CallPrimary({"SET", std::to_string(index), std::string(100 * kKiB, 'x')});
+    scenario.RunAdminCommand({"verify", "0"});
+  }
+  const auto fetch_summary = [&] {
+    return Json::parse(scenario.RunAdminCommand({"status"})).at("older_formats");
+  };
+  scenario.RestartNodes();
+  ASSERT_GE(scenario.CountUnsaltedFiles(), 3 * kFileCount / 2);
+  EXPECT_EQ(fetch_summary().at("file_count"), scenario.CountUnsaltedFiles());
+  const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
+  const auto is_rewriting = [](SimulatedNode* voter) {
+    Store& store = voter->FindCopy(kShard)->store;
+    return store.context().repair->HasDamagedFile(store.leases().current_checkpoint().files);
+  };
+  int64_t max_rewriting_count = 0;
+  const auto is_converted = [&] {
+    max_rewriting_count =
+        std::max<int64_t>(max_rewriting_count, std::ranges::count_if(voters, is_rewriting));
+    return scenario.CountUnsaltedFiles() == 0;
+  };
+  // The scrub interval is a week.
+  ASSERT_TRUE(scenario.simulation().RunUntil(is_converted, 90s));
+  EXPECT_EQ(max_rewriting_count, 1);
+  EXPECT_EQ(fetch_summary(), (Json{{"file_count", 0}, {"unknown_copy_count", 0}}));
+  voters[0]->Crash();
+  scenario.RunFor(5s);
+  EXPECT_EQ(fetch_summary().at("unknown_copy_count"), 1);
+}
+
+TEST(LostWriteScenario, ConversionSaltsValuesAndMembers) {
   ClusterOptions options{.shard_count = 1};
   options.node.scrub_interval = 10s;
   LostWriteScenario scenario("unsalted files", /*is_salted=*/false, options);
   for (const bool is_hash : {false, true}) scenario.WriteVersion(1, is_hash);
-  const auto count_unsalted_files = [&] {
-    int file_count = 0;
-    for (SimulatedNode* voter : scenario.ListVoterNodes()) {
-      for (const auto& entry : voter->FindCopy(kShard)->store.leases().current_checkpoint().files) {
-        file_count += int{entry.file->salt() == 0};
-      }
-    }
-    return file_count;
-  };
-  ASSERT_GE(count_unsalted_files(), 6);
+  ASSERT_GE(scenario.CountUnsaltedFiles(), 6);
   scenario.RestartNodes();
   scenario.RunFor(2 * options.node.scrub_interval);
-  EXPECT_EQ(count_unsalted_files(), 0);
+  EXPECT_EQ(scenario.CountUnsaltedFiles(), 0);
   scenario.RestartNodes();
   for (SimulatedNode* voter : scenario.ListVoterNodes()) {
     for (const bool is_hash : {false, true}) scenario.ExpectVersion(*voter, 1, is_hash);
@@ -503,11 +618,10 @@ TEST(LostWriteScenario, ConversionThatReplacesALossMarkerCountsAsARepair) {
   scenario.HealAndCheckData();
 }
 
-// The visible damage explains the wrong checksum of the chunk, so only the salt reveals the rest.
-TEST(LostWriteScenario, OutdatedDataBesideDamageIsNotTheLastResort) {
+// The visible damage explains the wrong checksum of the chunk, but does not prove the rest.
+TEST_P(LostWriteTest, OutdatedDataBesideDamageIsNotTheLastResort) {
   for (const bool is_hash : {false, true}) {
-    LostWriteScenario scenario(fmt::format("partly outdated, hash {}", is_hash),
-                               /*is_salted=*/true);
+    LostWriteScenario scenario(fmt::format("partly outdated, hash {}", is_hash), GetParam());
     const std::vector<SimulatedNode*> voters = scenario.ListVoterNodes();
     scenario.WriteVersion(0, is_hash);
     scenario.WriteVersion(1, is_hash);

@@ -174,6 +174,26 @@ TEST(UpgradeScenario, DeletionsFreeSpaceOnADiskThatIsFullOfUnsaltedFiles) {
   EXPECT_EQ(scenario.WriteBatch(0), R"("OK")");
 }
 
+TEST(UpgradeScenario, NewValuesAreSaltedWhileSpaceIsScarce) {
+  UnsaltedShard scenario("new values, scarce space", 24h);
+  Store& store = scenario.GetPrimaryNode({0}).FindCopy({0})->store;
+  ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
+  store.leases().budget().AddStarvedDownloads(1);
+  scenario.RunFor(2s);
+  ASSERT_GE(scenario.CountUnsaltedFiles(), 3);
+  scenario.FinishUpgrade();
+  ASSERT_EQ(scenario.CallPrimary({"SET", "key", "<new value>"}), R"("OK")");
+  scenario.RunFor(2s);
+  ASSERT_TRUE(store.context().MustMinimizeGarbage());
+  SimulatedDisk& disk = scenario.GetPrimaryNode({0}).disk();
+  const FileSet& files = store.leases().current_checkpoint().files;
+  const auto entry = std::ranges::find_if(files, [&](const FileSetEntry& candidate) {
+    return disk.ReadFile(candidate.file->data_file()->path())->contains("<new value>");
+  });
+  ASSERT_NE(entry, files.end());
+  EXPECT_NE(entry->file->salt(), 0);
+}
+
 TEST(UpgradeScenario, SaltedTombstonesDoNotExhaustTheReserve) {
   UnsaltedShard scenario("fast deletions", 24h);
   scenario.FinishUpgrade();
@@ -227,7 +247,7 @@ TEST(UpgradeScenario, DeletionsArePacedBelowThreeQuartersOfTheReserve) {
   EXPECT_LE((store.commit_address() - start_address) / window_count, segment_bytes / 16 + 4 * kKiB);
 }
 
-TEST(UpgradeScenario, ScrubberConvertsFilesOnASmallDisk) {
+TEST(UpgradeScenario, FilesAreConvertedOnASmallDisk) {
   UnsaltedShard scenario("conversion on a small disk", 10s);
   ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
   scenario.RunAdminCommand({"verify", "0"});
@@ -237,7 +257,7 @@ TEST(UpgradeScenario, ScrubberConvertsFilesOnASmallDisk) {
   EXPECT_EQ(scenario.CountUnsaltedFiles(), 0);
 }
 
-TEST(UpgradeScenario, ScrubberConvertsALeasedFileOnlyAfterItsRelease) {
+TEST(UpgradeScenario, LeasedFileIsConvertedOnlyAfterItsRelease) {
   UnsaltedShard scenario("conversion of leased files", 10s);
   ASSERT_EQ(scenario.WriteBatch(0), R"("OK")");
   scenario.RunAdminCommand({"verify", "0"});

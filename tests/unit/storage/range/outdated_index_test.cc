@@ -136,6 +136,24 @@ TEST(OutdatedIndexTest, AnotherCopyProvesOnlyACurrentIndexWithoutATag) {
   EXPECT_FALSE(is_loaded(old_prefix));
 }
 
+// The lost write took only the index, and the blocks beside it are intact.
+TEST(OutdatedIndexTest, DistantDamageDoesNotMakeItAcceptableWithoutATag) {
+  Simulation simulation(1);
+  RangeHarness older(simulation, "older", kMiB);
+  RangeHarness current(simulation, "current", kMiB);
+  const FileSet older_files = WriteRun(older, std::string(200, 'o'));
+  FileSet files = WriteRun(current, std::string(200, 'n'));
+  files.at(0).tag = 0;  // As in a checkpoint of version 0.3.
+  const SectionFile& file = *files[0].file;
+  LoseWrite(current, file, older, *older_files.at(0).file, file.sections().begin()->tag);
+  current.machine.disk().FlipBit(file.data_file()->path(), 10, 0);
+
+  DisconnectedRepairSource repair(current.machine);
+  const auto runs = current.Run(range::LoadRuns(current.machine, files, &repair));
+  ASSERT_FALSE(runs);
+  EXPECT_EQ(runs.error().code, ErrorCode::kCorruption);
+}
+
 // The blocks just before the index are outdated too, so they match it.
 TEST(OutdatedIndexTest, LongLostWriteIsRejectedWithoutATag) {
   Simulation simulation(1);
