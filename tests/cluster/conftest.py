@@ -23,6 +23,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--build-dir", type=Path, default=Build().directory, help="directory of the executables"
     )
+    parser.addoption("--previous-build-dir", type=Path, help="the same for the previous release")
 
 
 @pytest.fixture(scope="session")
@@ -49,7 +50,9 @@ def run_checked_cluster(build, node_count=3, shard_count=2, spare_node_count=2, 
 def start_cluster(build):
     """A factory, as in start_cluster(node_count=4, shard_count=1, max_transfer_rate="1MB")."""
     with ExitStack() as clusters:
-        yield lambda **options: clusters.enter_context(run_checked_cluster(build, **options))
+        yield lambda build=build, **options: clusters.enter_context(
+            run_checked_cluster(build, **options)
+        )
 
 
 @pytest.fixture

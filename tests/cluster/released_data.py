@@ -1,8 +1,6 @@
 """Archives the data directories, etcd data and backup of a release, for test_released_data.py.
 
 PYTHONPATH=tools python3 tests/cluster/released_data.py BUILD_DIRECTORY VERSION
-
-The copies keep their ports, so set PINKV_PORT_RANGE to a range above harness.ports.DEFAULT_PORTS.
 """
 
 import fcntl

@@ -11,10 +11,11 @@ from released_data import (
     DATA_DIRECTORY_NAMES,
     assert_data,
     assert_paged_string,
+    lock_archive,
     write_version,
 )
 
-pytestmark = pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+pytestmark = pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 
 
 def extract_archive(version, directory):
@@ -27,6 +28,13 @@ def assert_release_data(cluster, version):
         assert_paged_string(cluster.create_client())
 
 
+@pytest.fixture
+def archive_lock(version):
+    with lock_archive(version):
+        yield
+
+
+@pytest.mark.usefixtures("archive_lock")
 def test_released_data_directories_open_and_move(cluster, version):
     cluster.stop_cluster()
     for name in DATA_DIRECTORY_NAMES:
