@@ -28,6 +28,12 @@ bool LostInterval::IsFillerKey(std::string_view key) const {
          key.find_first_not_of('\0', begin.size()) >= begin.size() + kFillerPaddingBytes;
 }
 
+bool HasFillerSuffix(std::string_view key) {
+  constexpr size_t kSuffixBytes = kFillerPaddingBytes + sizeof(uint64_t);
+  return key.size() >= kSuffixBytes &&
+         key.find_first_not_of('\0', key.size() - kSuffixBytes) >= key.size() - sizeof(uint64_t);
+}
+
 Error MakeLossError(SlotId slot) {
   return {ErrorCode::kDataLoss,
           fmt::format("data loss: no copy can read a part of this key in slot {}; delete or "

@@ -27,6 +27,9 @@ struct LostInterval : MemberInterval {
   uint64_t member_count = 0;  // Of the lost members. 0 in a marker of version 0.4 or older.
 };
 
+// Whether `key` could be a filler of some interval. So could a real key of an opaque key space.
+bool HasFillerSuffix(std::string_view key);
+
 Error MakeLossError(SlotId slot);
 
 class LostRanges {

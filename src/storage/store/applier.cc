@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "storage/store/applicable_records.h"
+
 namespace pinkv {
 namespace {
 

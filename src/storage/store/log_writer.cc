@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/serialization.h"
+#include "storage/store/applicable_records.h"
 
 namespace pinkv {
 namespace {

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "storage/keys/value_reader.h"
+#include "storage/store/applicable_records.h"
 #include "storage/store/paged_string.h"
 #include "storage/store/store_impl.h"
 
@@ -396,6 +397,19 @@ void Transaction::WriteScore(CollectionId collection, std::string_view member,
                              std::optional<double> old_score, std::optional<double> new_score) {
   WriteMember(ScoreRecord{entry_.slot, collection, member, old_score, new_score}, member.size(),
               new_score.has_value());
+}
+
+void Transaction::WriteEntry(CollectionId collection, KeySpaceId space, std::string_view key,
+                             bool existed, std::optional<std::string_view> value) {
+  const MemberRecord record{entry_.slot, collection, space, key, existed, value};
+  const size_t value_size = value.value_or("").size();
+  // Such a record would stop every copy of the shard once it is committed.
+  PINKV_CHECK(collection != CollectionId{} && IsValidKeySpace(space) && IsApplicable(record) &&
+                  (HasValues(space) || value_size == 0),
+              "invalid entry: collection={} space={} key_size={} value_size={}", collection,
+              std::to_underlying(space), key.size(), value_size);
+  RequireFormatLevel5();
+  WriteMember(record, key.size() + value_size, value.has_value());
 }
 
 bool Transaction::IsSpillDue(CollectionId collection) const {

@@ -181,6 +181,10 @@ class Transaction {
                   std::optional<std::string_view> value);
   void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
                   std::optional<double> new_score);
+  // The same for a key space above 1, whose secondary index the caller writes too. It needs format
+  // level 5, as Annotate does.
+  void WriteEntry(CollectionId collection, KeySpaceId space, std::string_view key, bool existed,
+                  std::optional<std::string_view> value);
   // Whether the latest writes are to `collection` and fill a batch.
   bool IsSpillDue(CollectionId collection) const;
   // Whether they are to `collection`, and follow the member writes of an earlier command.

@@ -10,7 +10,6 @@
 
 #include "storage/log/key_info.h"
 #include "storage/log/record.h"
-#include "storage/range/key_encoding.h"
 #include "storage/store/key.h"
 
 namespace pinkv {
@@ -76,16 +75,5 @@ class WriteSet {
 
 // The PutRecord at `offset` of `records`, which this process encoded.
 PutRecord ReadPutRecord(std::string_view records, size_t offset);
-
-// False for the records that the format defines, but that the indexes cannot apply. Nothing writes
-// them, an import refuses them, and a copy that finds one in its log stops.
-inline bool IsApplicable(const Record& record) {
-  // The first two key spaces have their own records, and the next two have prefixed keys.
-  if (const auto* member = std::get_if<MemberRecord>(&record)) {
-    return member->space > KeySpaceId::kByScore &&
-           member->key.size() >= range::GetMinKeySize(member->space);
-  }
-  return !std::holds_alternative<RangeTombstoneRecord>(record);
-}
 
 }  // namespace pinkv

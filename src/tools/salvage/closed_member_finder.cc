@@ -76,9 +76,10 @@ struct CollectionSource {
     MemberInterval& interval = page.interval;
     if (interval.space_id > KeySpaceId::kByScore) co_return;
     const bool is_by_score = interval.space_id == KeySpaceId::kByScore;
-    const uint64_t total_bytes = reader.EstimateBytes(interval.collection) + encoded_records.size();
+    const uint64_t total_bytes =
+        reader.EstimateBytes({interval.collection}) + encoded_records.size();
     if (is_by_score && total_bytes > kMaxSortedSetBytes) co_return;
-    FieldInterval fields;
+    KeyInterval fields;
     if (!is_by_score) {
       // Field keys begin with a uniformly distributed hash of 32 bits.
       const uint64_t end_hash = (range::LoadKeyWord(interval.begin, 0) >> 32) + 1 +
@@ -88,8 +89,8 @@ struct CollectionSource {
       }
       fields = {interval.begin, interval.end};
     }
-    MemberVersions members =
-        co_await reader.ReadMembers(interval.collection, fields, ChunkPolicy::kAcceptVisibleDamage);
+    MemberVersions members = co_await reader.ReadMembers({interval.collection}, fields,
+                                                         ChunkPolicy::kAcceptVisibleDamage);
     for (auto& [key, version] : members.versions) {
       if (!is_by_score) {
         page.AddVersion(key, std::move(version.value));

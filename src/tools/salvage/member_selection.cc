@@ -15,10 +15,10 @@ bool AreGapsCovered(std::span<const MemberVersions> sources) {
   });
 }
 
-FieldInterval EncloseCommonGaps(std::span<const MemberVersions> sources) {
-  FieldInterval common;
+KeyInterval EncloseCommonGaps(std::span<const MemberVersions> sources) {
+  KeyInterval common;
   for (const MemberVersions& source : sources) {
-    FieldInterval enclosing = source.gaps.at(0).interval;
+    KeyInterval enclosing = source.gaps.at(0).interval;
     for (const MemberVersions::Gap& gap : source.gaps) enclosing.Enclose(gap.interval);
     common.begin = std::max(common.begin, enclosing.begin);
     if (enclosing.end && common.Contains(*enclosing.end)) common.end = enclosing.end;

@@ -13,7 +13,7 @@ namespace pinkv::salvage {
 bool AreGapsCovered(std::span<const MemberVersions> sources);
 
 // An interval that contains every key that is in a gap of each source. Requires !AreGapsCovered.
-FieldInterval EncloseCommonGaps(std::span<const MemberVersions> sources);
+KeyInterval EncloseCommonGaps(std::span<const MemberVersions> sources);
 
 // Null if the member does not exist. Without a final version, it takes the first one from
 // sources[fallback_index] on.

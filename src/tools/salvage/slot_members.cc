@@ -6,30 +6,27 @@
 #include "storage/range/damaged_block.h"
 #include "storage/range/key_encoding.h"
 #include "storage/range/lost_ranges.h"
+#include "storage/range/member_changes.h"
 #include "storage/range/run_loader.h"
+#include "storage/range/secondary_index.h"
 
 namespace pinkv::salvage {
 namespace {
 
-// The field and its new value.
-std::pair<std::string_view, std::optional<std::string>> DescribeChange(const Record& record) {
-  if (const auto* field = std::get_if<FieldRecord>(&record)) {
-    return {field->field, std::optional<std::string>(field->value)};
-  }
-  const auto& score = std::get<ScoreRecord>(record);
-  if (!score.new_score) return {score.member, std::nullopt};
-  return {score.member, std::string(range::ViewScoreBytes(*score.new_score))};
-}
+constexpr size_t kBlocksPerSample = 32;
 
 int GetCountChange(const Record& record) {
   if (const auto* field = std::get_if<FieldRecord>(&record)) {
     return int{field->value.has_value()} - int{field->existed};
   }
+  if (const auto* member = std::get_if<MemberRecord>(&record)) {
+    return int{member->value.has_value()} - int{member->existed};
+  }
   const auto& score = std::get<ScoreRecord>(record);
   return int{score.new_score.has_value()} - int{score.old_score.has_value()};
 }
 
-void AddGap(MemberVersions& members, FieldInterval interval, size_t layer) {
+void AddGap(MemberVersions& members, KeyInterval interval, size_t layer) {
   if (!members.gaps.empty() && members.gaps.back().layer == layer &&
       members.gaps.back().interval.end == interval.begin) {
     members.gaps.back().interval.end = std::move(interval.end);
@@ -75,53 +72,81 @@ Task<> MemberReader::LoadSlot(const SlotHistory& history) {
     }
   }
   record_indexes_.clear();
+  trimmed_collections_.clear();
   for (size_t index = 0; index < history.records.size(); ++index) {
     const Record& record = history.records[index].record;
-    if (const auto* field = std::get_if<FieldRecord>(&record)) {
-      record_indexes_[field->collection].push_back(index);
-    } else if (const auto* score = std::get_if<ScoreRecord>(&record)) {
-      record_indexes_[score->collection].push_back(index);
+    range::VisitMemberChanges(
+        record, [&](const range::KeySpace& space, auto /*key*/, auto /*value*/) {
+          if (range::IsSecondaryIndex(space.space_id)) return;
+          record_indexes_[{space.collection.id, space.space_id}].push_back(index);
+        });
+    if (const auto* tombstone = std::get_if<RangeTombstoneRecord>(&record)) {
+      trimmed_collections_.insert(tombstone->collection);
     }
   }
   lost_intervals_.clear();
   const MemberVersions markers =
-      co_await ReadMembers(range::kLostRangeCollection, {}, ChunkPolicy::kAcceptVisibleDamage);
+      co_await ReadMembers({range::kLostRangeCollection}, {}, ChunkPolicy::kAcceptVisibleDamage);
   for (const auto& [key, version] : markers.versions) {
     const auto lost = Decode<MemberInterval>(key);
-    if (version.value && lost && lost->space_id == KeySpaceId::kByField)
-      lost_intervals_.push_back(*lost);
+    if (version.value && lost) lost_intervals_.push_back(*lost);
   }
+  has_unreadable_markers_ = !markers.gaps.empty();
 }
 
-uint64_t MemberReader::EstimateBytes(CollectionId collection) const {
+uint64_t MemberReader::EstimateBytes(CollectionSpace space) const {
   uint64_t block_count = 0;
   for (const range::RunRef& run : runs_) {
     if (!run) continue;
-    for (const range::Extent& extent : FindSlice(*run, collection).extents) {
+    for (const range::Extent& extent : FindSlice(*run, space).extents) {
       block_count += extent.last_block - extent.first_block + 1;
     }
   }
   return block_count * range::kTargetBlockBytes;
 }
 
-std::optional<int64_t> MemberReader::CountMembers(CollectionId collection) const {
-  if (history_.gap_index) return std::nullopt;
+std::optional<int64_t> MemberReader::CountMembers(CollectionSpace space) const {
+  if (history_.gap_index || trimmed_collections_.contains(space.collection)) return std::nullopt;
   int64_t member_count = 0;
   for (const range::RunRef& run : runs_) {
     if (!run || unverified_runs_.contains(run.get())) return std::nullopt;
-    if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
+    if (const range::RunSlice slice = FindSlice(*run, space); !slice.extents.empty()) {
       member_count += slice.GetTotalWeight();
     }
   }
-  if (const auto indexes = record_indexes_.find(collection); indexes != record_indexes_.end()) {
+  if (const auto indexes = record_indexes_.find(space); indexes != record_indexes_.end()) {
     for (const size_t index : indexes->second)
       member_count += GetCountChange(history_.records[index].record);
   }
   return member_count;
 }
 
-Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
-                                               const FieldInterval& interval, ChunkPolicy policy,
+std::vector<KeyInterval> MemberReader::SplitKeys(CollectionSpace space,
+                                                 uint64_t interval_bytes) const {
+  std::vector<std::string> samples;
+  size_t block_count = 0;
+  for (const range::RunRef& run : runs_) {
+    if (!run) continue;
+    for (const range::Extent& extent : FindSlice(*run, space).extents) {
+      for (size_t index = extent.first_block; index <= extent.last_block; ++index) {
+        if (++block_count % kBlocksPerSample == 0)
+          samples.emplace_back(extent.group->GetSeparator(index));
+      }
+    }
+  }
+  std::ranges::sort(samples);
+  const size_t step = interval_bytes / (kBlocksPerSample * range::kTargetBlockBytes) + 1;
+  std::vector<KeyInterval> intervals(1);
+  for (size_t index = step; index < samples.size(); index += step) {
+    if (samples[index] == intervals.back().begin) continue;
+    intervals.back().end = samples[index];
+    intervals.push_back({.begin = samples[index]});
+  }
+  return intervals;
+}
+
+Task<MemberVersions> MemberReader::ReadMembers(CollectionSpace space, const KeyInterval& interval,
+                                               ChunkPolicy policy,
                                                const MemberCandidates* candidates) {
   MemberVersions members;
   size_t layer = 0;
@@ -130,16 +155,19 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     if (!run ||
         (policy != ChunkPolicy::kAcceptVisibleDamage && unverified_runs_.contains(run.get()))) {
       AddGap(members, interval, layer);
-    } else if (const range::RunSlice slice = FindSlice(*run, collection); !slice.extents.empty()) {
+    } else if (const range::RunSlice slice = FindSlice(*run, space); !slice.extents.empty()) {
       co_await ReadBlocks(slice, interval, layer, policy, candidates, members);
     }
   }
-  const auto is_filler = [](const auto& entry) { return !range::IsFieldKey(entry.first); };
+  const auto is_filler = [&](const auto& entry) {
+    return space.id < kFirstOpaqueKeySpace ? !range::IsFieldKey(entry.first)
+                                           : range::HasFillerSuffix(entry.first);
+  };
   // The runs hold fillers for the members that the shard had already lost.
   ++layer;
   for (const MemberInterval& lost : lost_intervals_) {
-    const FieldInterval gap{std::max(lost.begin, interval.begin), lost.end};
-    if (lost.collection != collection || !lost.Contains(gap.begin) ||
+    const KeyInterval gap{std::max(lost.begin, interval.begin), lost.end};
+    if (CollectionSpace{lost.collection, lost.space_id} != space || !lost.Contains(gap.begin) ||
         !interval.Contains(gap.begin)) {
       continue;
     }
@@ -149,26 +177,33 @@ Task<MemberVersions> MemberReader::ReadMembers(CollectionId collection,
     AddGap(members, gap, /*layer=*/1);
   }
   // A filler remains if the block with its marker is unreadable.
-  if (collection != range::kLostRangeCollection && std::erase_if(members.versions, is_filler) > 0) {
+  const bool may_have_fillers = space.id < kFirstOpaqueKeySpace
+                                    ? space.collection != range::kLostRangeCollection
+                                    : has_unreadable_markers_;
+  if (may_have_fillers && std::erase_if(members.versions, is_filler) > 0) {
     AddGap(members, interval, layer);
   }
   const size_t gap_layer = layer + 1;
   if (history_.gap_index) AddGap(members, interval, gap_layer);
-  for (const size_t index : record_indexes_[collection]) {
-    auto [field, value] = DescribeChange(history_.records[index].record);
-    const range::FieldKey key(field);
-    if (!interval.Contains(key.view())) continue;
-    members.versions[std::string(key.view())] = {
-        std::move(value), index < history_.gap_index.value_or(0) ? layer : gap_layer};
+  if (trimmed_collections_.contains(space.collection)) AddGap(members, interval, SIZE_MAX);
+  for (const size_t index : record_indexes_[space]) {
+    const auto add_version = [&](const range::KeySpace& changed, std::string_view key,
+                                 std::optional<std::string_view> value) {
+      if (changed.space_id != space.id || !interval.Contains(key)) return;
+      members.versions[std::string(key)] = {
+          std::optional<std::string>(value),
+          index < history_.gap_index.value_or(0) ? layer : gap_layer};
+    };
+    range::VisitMemberChanges(history_.records[index].record, add_version);
   }
   co_return members;
 }
 
-range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionId collection) const {
-  return {run.FindExtents({{history_.slot, collection}, KeySpaceId::kByField})};
+range::RunSlice MemberReader::FindSlice(const range::Run& run, CollectionSpace space) const {
+  return {run.FindExtents({{history_.slot, space.collection}, space.id})};
 }
 
-Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& interval, size_t layer,
+Task<> MemberReader::ReadBlocks(range::RunSlice slice, const KeyInterval& interval, size_t layer,
                                 ChunkPolicy policy, const MemberCandidates* candidates,
                                 MemberVersions& members) {
   const auto get_separator = [](range::BlockPosition position) {
@@ -177,7 +212,7 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
   range::BlockPosition next = slice.FindBlock(interval.begin);
   for (bool has_next = true; has_next;) {
     const range::BlockPosition position = next;
-    FieldInterval covered{std::max(interval.begin, get_separator(position)), interval.end};
+    KeyInterval covered{std::max(interval.begin, get_separator(position)), interval.end};
     if (!interval.Contains(covered.begin)) break;
     has_next = slice.Advance(next, Direction::kAscending) && interval.Contains(get_separator(next));
     if (has_next) covered.end = get_separator(next);
@@ -204,7 +239,7 @@ Task<> MemberReader::ReadBlocks(range::RunSlice slice, const FieldInterval& inte
   }
 }
 
-Task<> MemberReader::ReadIntactEntries(range::PageBlock block, const FieldInterval& covered,
+Task<> MemberReader::ReadIntactEntries(range::PageBlock block, const KeyInterval& covered,
                                        size_t layer, MemberVersions& members) {
   const SectionFile& file = *block.group->file;
   const FileRange range = block.GetFileRange();
@@ -215,7 +250,7 @@ Task<> MemberReader::ReadIntactEntries(range::PageBlock block, const FieldInterv
     members.versions[std::string(entry.key)] = {range::GetVersion(entry), layer};
   }
   for (range::KeyGap& gap : block.gaps) {
-    FieldInterval hidden{std::max(gap.begin, covered.begin), covered.end};
+    KeyInterval hidden{std::max(gap.begin, covered.begin), covered.end};
     if (gap.end && covered.Contains(*gap.end)) hidden.end = gap.end;
     if (hidden.Contains(hidden.begin) && (!gap.end || *gap.end > covered.begin)) {
       AddGap(members, std::move(hidden), layer);
@@ -224,7 +259,7 @@ Task<> MemberReader::ReadIntactEntries(range::PageBlock block, const FieldInterv
 }
 
 Task<std::string> MemberReader::ReadDamagedBlock(range::BlockPosition position,
-                                                 const FieldInterval& covered,
+                                                 const KeyInterval& covered,
                                                  const MemberCandidates* candidates,
                                                  MemberVersions& members) {
   const range::PageBlock block{position.group().shared_from_this(), *position.extent,

@@ -4,6 +4,7 @@
 
 #include "storage/keys/segment_set.h"
 #include "storage/log/record.h"
+#include "storage/range/secondary_index.h"
 #include "tools/salvage/member_selection.h"
 
 namespace pinkv::salvage {
@@ -14,13 +15,22 @@ constexpr uint64_t kIntervalBytes = 4 * kMiB;
 constexpr size_t kKeysPerStep = 1024;
 constexpr Duration kOverloadPollInterval = 5ms;
 
-FieldInterval MakeInterval(uint64_t index, uint64_t count) {
-  const auto make_bound = [&](uint64_t bound_index) {
-    return std::string(range::FieldKey(static_cast<uint32_t>((bound_index << 32) / count)).view());
-  };
-  FieldInterval interval{.begin = make_bound(index)};
-  if (index + 1 < count) interval.end = make_bound(index + 1);
-  return interval;
+// The key spaces that the collection of `info` may have, without the secondary indexes.
+std::vector<KeySpaceId> ListSourceSpaces(const KeyInfo& info) {
+  std::vector<KeySpaceId> spaces;
+  for (uint8_t number = 0; number < kKeySpaceCount; ++number) {
+    const KeySpaceId space{number};
+    if (space == KeySpaceId::kFieldDeadlines && info.field_deadlines.empty()) continue;
+    if (GetTypeDescriptor(info.type).UsesKeySpace(space) && !range::IsSecondaryIndex(space)) {
+      spaces.push_back(space);
+    }
+  }
+  return spaces;
+}
+
+std::optional<KeySpaceId> FindUsedIndex(const TypeDescriptor& type, KeySpaceId source) {
+  const std::optional<KeySpaceId> index = range::FindSecondaryIndex(source);
+  return index && type.UsesKeySpace(*index) ? index : std::nullopt;
 }
 
 std::string EncodePut(const PutRecord& record) {
@@ -218,49 +228,55 @@ Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info)
     ReportLoss(key, "is lost: it was renamed");
     co_return false;
   }
-  // A source that lacks the runs estimates 0.
-  uint64_t byte_count = 0;
-  for (size_t index = 0; index < sources_.size() && byte_count == 0; ++index) {
-    const size_t source_index = (key.source_index + index) % sources_.size();
-    byte_count = (co_await LoadMembers(source_index))->EstimateBytes(info.collection);
+  const TypeDescriptor& type = GetTypeDescriptor(info.type);
+  uint64_t member_count = 0;
+  bool is_complete = true;
+  bool are_counts_known = true;
+  std::vector<range::LostInterval> losses;
+  for (const KeySpaceId id : ListSourceSpaces(info)) {
+    const CollectionSpace space{info.collection, id};
+    const MemberSummary summary = co_await MergeKeySpace(type, space, key.source_index);
+    member_count += summary.member_count;
+    // The gaps may hide only entries that later ones have replaced.
+    const std::optional<uint64_t> lost_count =
+        summary.incomplete_interval ? co_await CountLostMembers(key, space, summary) : 0;
+    is_complete &= info.IsPagedString()
+                       ? summary.string_size &&
+                             (lost_count == 0 || summary.final_page_bytes == *summary.string_size)
+                       : lost_count == 0;
+    are_counts_known &= lost_count.has_value();
+    if (lost_count.value_or(0) == 0) continue;
+    const auto& [begin, end] = *summary.incomplete_interval;
+    losses.push_back({{slot_, info.collection, id, begin, end}, *lost_count});
+    // The lost members may be anywhere in a secondary index.
+    if (const std::optional<KeySpaceId> index = FindUsedIndex(type, id)) {
+      losses.push_back(
+          {{.slot = slot_, .collection = info.collection, .space_id = *index}, *lost_count});
+    }
   }
-  const uint64_t interval_count = byte_count / kIntervalBytes + 1;
-  MemberSummary summary;
-  for (uint64_t index = 0; index < interval_count; ++index) {
-    const FieldInterval interval = MakeInterval(index, interval_count);
-    co_await WriteMembers(info, co_await ReadInterval(info.collection, key.source_index, interval),
-                          summary);
-  }
-  if (summary.member_count > 0) written_collections_.insert(info.collection);
-  const std::optional<uint64_t> lost_count =
-      summary.incomplete_interval ? co_await CountLostMembers(key, info.collection, summary) : 0;
-  // The gaps may hide only entries that later ones have replaced.
-  bool is_complete = lost_count == 0;
-  if (info.IsPagedString()) {
-    is_complete =
-        summary.string_size && (is_complete || summary.final_page_bytes == *summary.string_size);
-  }
+  if (member_count > 0) written_collections_.insert(info.collection);
   // A missing page would read as zeros, so an incomplete paged string is not even a guess.
-  if (summary.member_count == 0 || (info.IsPagedString() && !is_complete)) {
+  if (member_count == 0 || (info.IsPagedString() && !is_complete)) {
     if (!key.encoded_record.empty()) ReportLoss(key, "is lost");
     co_return false;
   }
   if (is_complete) co_return true;
-  ReportLoss(key,
-             fmt::format("has {} members; some may be missing or outdated", summary.member_count));
+  ReportLoss(key, fmt::format("has {} members; some may be missing or outdated", member_count));
   has_guess_ |= !key.encoded_record.empty();
   if (writes_guesses_) co_return true;
-  // Without the count, the collection would give wrong counts and ranks.
-  if (lost_count) AddLostInterval(info, *summary.incomplete_interval, *lost_count);
-  co_return lost_count.has_value();
+  // Without the counts, the collection would give wrong counts and ranks.
+  if (!are_counts_known) co_return false;
+  std::ranges::move(losses, std::back_inserter(lost_intervals_));
+  has_marker_ = true;
+  co_return true;
 }
 
 Task<std::optional<uint64_t>> SlotMerger::CountLostMembers(const KeyState& key,
-                                                           CollectionId collection,
+                                                           CollectionSpace space,
                                                            const MemberSummary& summary) {
   // The merges of a newer source may have dropped the members of an earlier version of the key.
   for (size_t index = key.source_index; index < sources_.size(); ++index) {
-    const std::optional<int64_t> count = (co_await LoadMembers(index))->CountMembers(collection);
+    const std::optional<int64_t> count = (co_await LoadMembers(index))->CountMembers(space);
     if (!count) continue;
     const int64_t lost_count = *count - static_cast<int64_t>(summary.final_member_count);
     if (lost_count >= 0) co_return lost_count;
@@ -268,21 +284,28 @@ Task<std::optional<uint64_t>> SlotMerger::CountLostMembers(const KeyState& key,
   co_return std::nullopt;
 }
 
-void SlotMerger::AddLostInterval(const KeyInfo& info, const FieldInterval& interval,
-                                 uint64_t member_count) {
-  lost_intervals_.push_back(
-      {{slot_, info.collection, KeySpaceId::kByField, interval.begin, interval.end}, member_count});
-  // The lost members may have any score.
-  if (info.type == ValueType::kSortedSet) {
-    lost_intervals_.push_back(
-        {{.slot = slot_, .collection = info.collection, .space_id = KeySpaceId::kByScore},
-         member_count});
+Task<SlotMerger::MemberSummary> SlotMerger::MergeKeySpace(const TypeDescriptor& type,
+                                                          CollectionSpace space,
+                                                          size_t first_source_index) {
+  std::vector<KeyInterval> intervals(1);
+  // A source that lacks the runs estimates 0.
+  for (size_t offset = 0; offset < sources_.size(); ++offset) {
+    const MemberReader& members =
+        *co_await LoadMembers((first_source_index + offset) % sources_.size());
+    if (members.EstimateBytes(space) == 0) continue;
+    intervals = members.SplitKeys(space, kIntervalBytes);
+    break;
   }
-  has_marker_ = true;
+  MemberSummary summary;
+  for (const KeyInterval& interval : intervals) {
+    co_await WriteMembers(type, space, co_await ReadInterval(space, first_source_index, interval),
+                          summary);
+  }
+  co_return summary;
 }
 
-Task<> SlotMerger::ReadFromEachSource(CollectionId collection, size_t first_source_index,
-                                      const FieldInterval& interval, ChunkPolicy policy,
+Task<> SlotMerger::ReadFromEachSource(CollectionSpace space, size_t first_source_index,
+                                      const KeyInterval& interval, ChunkPolicy policy,
                                       IntervalVersions& versions) {
   versions.fallback_index = versions.sources.size();
   bool has_readable_source = false;  // It lacks only a part of the log.
@@ -293,7 +316,7 @@ Task<> SlotMerger::ReadFromEachSource(CollectionId collection, size_t first_sour
     const bool is_newer = copy.cut() > sources_[first_source_index].copy.cut();
     if (is_newer && has_readable_source) break;
     MemberReader& members = *co_await LoadMembers(index);
-    versions.sources.push_back(co_await members.ReadMembers(collection, interval, policy));
+    versions.sources.push_back(co_await members.ReadMembers(space, interval, policy));
     std::vector<MemberVersions::Gap>& gaps = versions.sources.back().gaps;
     if (is_newer) {
       // Its merges may have dropped any entry, so neither a version nor an absence is final.
@@ -307,15 +330,15 @@ Task<> SlotMerger::ReadFromEachSource(CollectionId collection, size_t first_sour
   }
 }
 
-Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collection,
+Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionSpace space,
                                                             size_t first_source_index,
-                                                            const FieldInterval& interval) {
+                                                            const KeyInterval& interval) {
   const auto get_source_index = [&](size_t offset) {
     return (first_source_index + offset) % sources_.size();
   };
   IntervalVersions versions;
   for (const ChunkPolicy policy : {ChunkPolicy::kRequireIntact, ChunkPolicy::kAcceptSalted}) {
-    co_await ReadFromEachSource(collection, first_source_index, interval, policy, versions);
+    co_await ReadFromEachSource(space, first_source_index, interval, policy, versions);
     if (versions.is_complete) co_return versions;
   }
   std::span<MemberVersions> fallbacks =
@@ -327,7 +350,7 @@ Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collect
     const size_t index = get_source_index(offset);
     MemberReader& members = *co_await LoadMembers(index);
     fallbacks[offset] =
-        co_await members.ReadMembers(collection, interval, ChunkPolicy::kAcceptSalted, &candidates);
+        co_await members.ReadMembers(space, interval, ChunkPolicy::kAcceptSalted, &candidates);
     if (sources_[index].copy.cut() > sources_[first_source_index].copy.cut()) {
       fallbacks[offset].gaps.push_back({interval, SIZE_MAX});
     }
@@ -336,7 +359,7 @@ Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collect
   }
   if (!has_unsalted_runs_) co_return versions;
 
-  co_await ReadFromEachSource(collection, first_source_index, interval,
+  co_await ReadFromEachSource(space, first_source_index, interval,
                               ChunkPolicy::kAcceptVisibleDamage, versions);
   fallbacks = std::span(versions.sources).subspan(versions.fallback_index);
   std::vector<MemberVersions> agreements;
@@ -354,11 +377,11 @@ Task<SlotMerger::IntervalVersions> SlotMerger::ReadInterval(CollectionId collect
   co_return versions;
 }
 
-Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& versions,
-                                MemberSummary& summary) {
+Task<> SlotMerger::WriteMembers(const TypeDescriptor& type, CollectionSpace space,
+                                const IntervalVersions& versions, MemberSummary& summary) {
   const std::span<const MemberVersions> sources = versions.sources;
   if (!versions.is_complete) {
-    const FieldInterval gaps = EncloseCommonGaps(sources);
+    const KeyInterval gaps = EncloseCommonGaps(sources);
     if (!summary.incomplete_interval) summary.incomplete_interval = gaps;
     summary.incomplete_interval->Enclose(gaps);
   }
@@ -371,26 +394,47 @@ Task<> SlotMerger::WriteMembers(const KeyInfo& info, const IntervalVersions& ver
       const std::string* value =
           is_merged ? nullptr : SelectValue(sources, versions.fallback_index, key, is_final);
       if (value == nullptr) continue;
-      const std::string_view member = range::FieldKey::DecodeMember(key);
-      if (is_final && member.empty()) {
+      // The field with the empty name has the size of a paged string.
+      if (is_final && key.size() == range::FieldKey::kMinSize) {
         summary.string_size = ByteReader(*value).ReadVarint();
       } else if (is_final) {
         summary.final_page_bytes += value->size();
       }
       ++summary.member_count;
-      summary.final_member_count += is_final;
       if (!is_final && !writes_guesses_) continue;
       // If the key becomes a marker, the first merge of the result drops these members.
-      if (info.type == ValueType::kSortedSet) {
-        const auto score = ByteReader(*value).ReadFixed<double>();
-        ranges_.Apply(ScoreRecord{slot_, info.collection, member, std::nullopt, score});
+      if (WriteEntry(type, space, key, *value)) {
+        summary.final_member_count += is_final;
       } else {
-        ranges_.Apply(FieldRecord{slot_, info.collection, member, /*existed=*/false, *value});
+        summary.incomplete_interval = KeyInterval{};
       }
       if (summary.member_count % kKeysPerStep == 0) co_await output_.runtime.Yield();
     }
   }
   while (ranges_.IsOverloaded()) co_await output_.runtime.Sleep(kOverloadPollInterval);
+}
+
+bool SlotMerger::WriteEntry(const TypeDescriptor& type, CollectionSpace space, std::string_view key,
+                            std::string_view value) {
+  const std::optional<KeySpaceId> index = FindUsedIndex(type, space.id);
+  std::optional<std::string> index_key;
+  if (index) {
+    index_key = range::DeriveIndexKey(*index, key, value);
+    if (!index_key) return false;
+  }
+  if (space.id != KeySpaceId::kByField) {
+    ranges_.Apply(MemberRecord{slot_, space.collection, space.id, key, /*existed=*/false, value});
+    if (index_key)
+      ranges_.Apply(
+          MemberRecord{slot_, space.collection, *index, *index_key, /*existed=*/false, ""});
+  } else if (index_key) {
+    ranges_.Apply(ScoreRecord{slot_, space.collection, range::FieldKey::DecodeMember(key),
+                              std::nullopt, range::ScoreKey::DecodeScore(*index_key)});
+  } else {
+    ranges_.Apply(FieldRecord{slot_, space.collection, range::FieldKey::DecodeMember(key),
+                              /*existed=*/false, value});
+  }
+  return true;
 }
 
 void SlotMerger::WriteLossMarker(const KeyState& key, KeyInfo info) {

@@ -43,9 +43,9 @@ class SlotMerger {
     size_t source_index = 0;  // Its members come from the sources from this one on.
   };
 
-  // The members of one key that have been read.
+  // The members of one key space that have been read.
   struct MemberSummary {
-    std::optional<FieldInterval> incomplete_interval;  // Contains every member that is not final.
+    std::optional<KeyInterval> incomplete_interval;  // Contains every member that is not final.
     uint64_t member_count = 0;
     uint64_t final_member_count = 0;
     // For a paged string, from the versions that nothing unreadable may have changed.
@@ -79,17 +79,21 @@ class SlotMerger {
   // Returns false if the key must become a loss marker without members.
   Task<bool> MergeCollection(const KeyState& key, const KeyInfo& info);
   // Nullopt unless a source's indexes and log tell how many members `summary` lacks.
-  Task<std::optional<uint64_t>> CountLostMembers(const KeyState& key, CollectionId collection,
+  Task<std::optional<uint64_t>> CountLostMembers(const KeyState& key, CollectionSpace space,
                                                  const MemberSummary& summary);
-  void AddLostInterval(const KeyInfo& info, const FieldInterval& interval, uint64_t member_count);
-  Task<IntervalVersions> ReadInterval(CollectionId collection, size_t first_source_index,
-                                      const FieldInterval& interval);
+  Task<MemberSummary> MergeKeySpace(const TypeDescriptor& type, CollectionSpace space,
+                                    size_t first_source_index);
+  Task<IntervalVersions> ReadInterval(CollectionSpace space, size_t first_source_index,
+                                      const KeyInterval& interval);
   // Appends one element to versions.sources for each source that it reads.
-  Task<> ReadFromEachSource(CollectionId collection, size_t first_source_index,
-                            const FieldInterval& interval, ChunkPolicy policy,
+  Task<> ReadFromEachSource(CollectionSpace space, size_t first_source_index,
+                            const KeyInterval& interval, ChunkPolicy policy,
                             IntervalVersions& versions);
-  Task<> WriteMembers(const KeyInfo& info, const IntervalVersions& versions,
-                      MemberSummary& summary);
+  Task<> WriteMembers(const TypeDescriptor& type, CollectionSpace space,
+                      const IntervalVersions& versions, MemberSummary& summary);
+  // Also writes its key of a secondary index. Returns false, without an effect, if it is malformed.
+  bool WriteEntry(const TypeDescriptor& type, CollectionSpace space, std::string_view key,
+                  std::string_view value);
   void WriteLossMarker(const KeyState& key, KeyInfo info);
   void ReportLoss(const KeyState& key, std::string_view loss);
 

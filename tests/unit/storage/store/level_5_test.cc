@@ -1,14 +1,13 @@
 // The store carries the keys and records of format level 5 without knowing what they mean.
 #include <gmock/gmock.h>
 
+#include "unit/storage/store/collection_model.h"
 #include "unit/storage/store/store_test_support.h"
 
 namespace pinkv {
 namespace {
 
 constexpr KeyInfo kHashWithDeadlines{.type = ValueType::kHash, .field_deadlines = {5, 6}};
-
-void EnableLevel5(SimulatedStore& copy) { copy.store().context().is_format_level_5_enabled = true; }
 
 Status PutKey(SimulatedStore& copy, std::string name, const KeyInfo& info) {
   KeyTransaction writer(copy.store(), std::move(name));
@@ -37,10 +36,68 @@ TEST(Level5Test, ClosedGateRefusesEveryNewEncoding) {
   EXPECT_EQ(fixture.store().GetPendingEnd(), end);
 }
 
+TEST(Level5Test, ClosedGateRefusesAnEntryOfANewKeySpace) {
+  StoreFixture fixture;
+  KeyTransaction writer(fixture.store(), "key");
+  ASSERT_TRUE(writer->TryBegin());
+  writer->WriteEntry(CollectionId{1}, kFirstOpaqueKeySpace, "key", /*existed=*/false, "value");
+  EXPECT_EQ(writer->range_index().CountStagedRecords(), 0);
+  EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnsupportedVersion);
+}
+
+size_t CountRangeFiles(SimulatedStore& copy) {
+  return std::ranges::count(
+      copy.store().leases().current_checkpoint().files, FileKind::kRangeRun,
+      [](const FileSetEntry& entry) { return entry.file->data_file()->kind(); });
+}
+
+using Level5CollectionTest = testing::TestWithParam<ValueType>;
+
+TEST_P(Level5CollectionTest, SurvivesRollbacksCheckpointsMergesAndRestarts) {
+  constexpr size_t kRoundCount = 30;
+  CollectionModel model("collection", GetParam());
+  StorePair pair;
+  SimulatedStore& primary = pair.primary();
+  SimulatedStore& replica = pair.replica();
+  primary.EnableFormatLevel5();
+  // The replica is like that of a node which has not seen the gate open.
+  replica.store().context().files.set_writes_salted_files(true);
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    primary.RunOrDie(model.WriteRandomChanges(primary.store(), 40));
+    primary.RunOrDie(model.WriteAndRollBack(primary.store()));
+    primary.RunOrDie(model.CheckContent(primary.store()));
+    pair.ReplicateAndApply();
+    primary.TakeCheckpoint();
+    if (round % 7 == 0) replica.TakeCheckpoint();
+    pair.simulation().RunFor(1s);
+  }
+  // Each checkpoint added a run, so merges have taken place.
+  EXPECT_LT(CountRangeFiles(primary), kRoundCount / 2);
+  const ContentDigest earlier_digest = pair.ComputeDigests().first;
+  primary.RunOrDie(model.WriteRandomChanges(primary.store(), 1));
+  pair.ReplicateAndApply();
+
+  for (SimulatedStore* copy : {&primary, &replica}) {
+    copy->LosePower();
+    copy->RunOrDie(copy->Open());
+  }
+  pair.StartEpoch();
+  pair.ReplicateAndApply();
+  for (SimulatedStore* copy : {&primary, &replica})
+    copy->RunOrDie(model.CheckContent(copy->store()));
+  const auto [primary_digest, replica_digest] = pair.ComputeDigests();
+  EXPECT_EQ(primary_digest, replica_digest);
+  EXPECT_NE(primary_digest, earlier_digest);
+}
+
+// A hash with field deadlines, a registered type, and one that no source file names.
+INSTANTIATE_TEST_SUITE_P(Types, Level5CollectionTest,
+                         testing::Values(ValueType::kHash, ValueType::kStream, ValueType{200}));
+
 TEST(Level5Test, DigestCoversFieldDeadlines) {
   const auto compute_digest = [](UnixMillis latest) {
     StorePair pair;
-    EnableLevel5(pair.primary());
+    pair.primary().EnableFormatLevel5();
     EXPECT_TRUE(PutKey(pair.primary(), "key", {ValueType::kHash, kNoExpiry, {}, {5, latest}}));
     pair.ReplicateAndApply();
     const auto [primary_digest, replica_digest] = pair.ComputeDigests();
@@ -53,7 +110,7 @@ TEST(Level5Test, DigestCoversFieldDeadlines) {
 
 TEST(Level5Test, AnnotationsChangeNoDataOnAnyCopy) {
   StorePair pair;
-  EnableLevel5(pair.primary());
+  pair.primary().EnableFormatLevel5();
   KeyWatch watch(pair.replica().store());
   ASSERT_TRUE(watch.Add(ComputeSlot("{a}other"),
                         PrepareKey(pair.replica().store(), ComputeSlot("{a}other"), "{a}other")));

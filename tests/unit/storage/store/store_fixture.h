@@ -65,6 +65,12 @@ class SimulatedStore {
     machine_.LosePower();
   }
 
+  // As in a node that has seen the gate open. It lasts until the store is closed.
+  void EnableFormatLevel5() {
+    store_->context().files.set_writes_salted_files(true);
+    store_->context().is_format_level_5_enabled = true;
+  }
+
   // Starts a new epoch, and from then on commits whatever is durable.
   void BecomeSolePrimary() { RunOrDie(StartEpoch()); }
   Task<Status> StartEpoch() {
