@@ -124,8 +124,14 @@ class Download {
       CO_RETURN_IF_ERROR(co_await OpenStripe());
       PeerConnection& stripe = *connection_.stripes().back();
       stripe.Send(OpenRequest{JoinRequest{token_}});
-      CO_RETURN_IF_ERROR(
-          co_await WithTimeout(runtime_, kSilenceTimeout, stripe.Receive<SourceMessage>()));
+      const Result<SourceMessage> reply =
+          co_await WithTimeout(runtime_, kSilenceTimeout, stripe.Receive<SourceMessage>());
+      if (!reply && reply.error().code == ErrorCode::kConflict) {
+        // The upload has ended, and the earlier stripes deliver the cause.
+        connection_.RemoveLastStripe();
+        break;
+      }
+      CO_RETURN_IF_ERROR(reply);
       runtime_.ReachProbe("transfer.stripe_joined");
     }
     co_return {};

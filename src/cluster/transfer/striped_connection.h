@@ -25,6 +25,7 @@ class StripedConnection {
   // The offer is the first message.
   bool CanAddStripe() const { return message_count_ <= 1 && stripes_.size() < kMaxStripeCount; }
   void AddStripe(std::unique_ptr<PeerConnection> stripe) { stripes_.push_back(std::move(stripe)); }
+  void RemoveLastStripe() { stripes_.pop_back(); }
   void CountMessage() { ++message_count_; }
   void Send(const SourceMessage& message, Buffer payload = {}) {
     next().Send(message, std::move(payload));

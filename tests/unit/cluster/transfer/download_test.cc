@@ -144,6 +144,21 @@ TEST_F(DownloadTest, ReceiverThatStopsReadingIsVisibleAndLosesItsLease) {
   EXPECT_THAT(receiver_.FinishDownload().error().message, HasSubstr("expired"));
 }
 
+TEST_F(DownloadTest, RevocationWhileTheStripesJoinIsReportedAsSuch) {
+  ReplaceSourceFiles(0, 20);
+  const auto count_stripes = [&] {
+    const auto found = simulation_.probe_counts().find("transfer.stripe_joined");
+    return found == simulation_.probe_counts().end() ? 0 : found->second;
+  };
+  receiver_.StartDownload(request_);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return count_stripes() == 1; }, 1s));
+  Unwrap(source_.RunTask(source_.copy().leases().RevokeAll()));
+  const Result<Checkpoint> checkpoint = receiver_.FinishDownload();
+  ASSERT_EQ(count_stripes(), 1);
+  ASSERT_EQ(GetErrorCode(checkpoint), ErrorCode::kAborted);
+  EXPECT_THAT(checkpoint.error().message, HasSubstr("was revoked"));
+}
+
 TEST_F(DownloadTest, CorruptChunkFailsTheSourceOnly) {
   ReplaceSourceFiles(0, 2);
   source_.machine.disk().FlipBit(source_.copy().checkpoint().files[1].file->data_file()->path(),
