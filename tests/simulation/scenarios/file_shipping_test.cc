@@ -80,18 +80,26 @@ class ReplacementScenario : public Scenario {
 
 TEST(FileShippingScenario, NeitherTheReceiverNorTheReplacedCopyAppliesTheLogOfTheDownload) {
   ReplacementScenario scenario("shipped files");
-  const LogAddress start = scenario.GetStore(scenario.primary).applied().address;
+  const auto get_log_end = [&] { return scenario.GetStore(scenario.primary).applied().address; };
+  const LogAddress start = get_log_end();
+  LogAddress download_end;
+  LogAddress first_update_end;
   LogAddress installed_cut;
   LogAddress replaced_applied;
+  scenario.faults().RunAtProbe("sync.downloaded", [&](auto&) { download_end = get_log_end(); });
+  scenario.faults().RunAtProbe("sync.updated", [&](auto&) { first_update_end = get_log_end(); });
   scenario.faults().RunAtProbe("sync.installed", [&](SimulatedNode& node) {
     installed_cut = scenario.GetStore(node).leases().current_checkpoint().cut_address;
     replaced_applied = scenario.GetStore(scenario.replaced).applied().address;
   });
   scenario.WriteUntilProbe("sync.installed");
   scenario.RunFor(10ms);
-  const uint64_t log_bytes = scenario.GetStore(scenario.primary).applied().address - start;
+  const uint64_t log_bytes = get_log_end() - start;
   EXPECT_GT(log_bytes, 2 * kMiB);
-  EXPECT_GT(installed_cut, start + log_bytes * 9 / 10);
+  // The receiver always replays the log of its last update, however long the download took.
+  ASSERT_GT(first_update_end, download_end);
+  EXPECT_GT(installed_cut, download_end);
+  EXPECT_GT(installed_cut, start + (first_update_end - start) * 9 / 10);
   EXPECT_LT(replaced_applied, start + log_bytes / 10);
   scenario.HealAndCheckConvergence();
   EXPECT_EQ(scenario.GetProbeCount("replication.apply_resumed"), 0);
