@@ -482,11 +482,19 @@ TEST(DamageScenario, ClientsSeeNoWrongAnswerWhileOneCopyKeepsLosingItsFiles) {
     scenario.StartLoad();
     SimulatedNode& node =
         variant % 2 == 0 ? scenario.GetPrimaryNode(shard) : scenario.FindReplicaNode();
-    for (int round = 0; round < 8; ++round) {
-      for (const auto& entry : node.FindCopy(shard)->store.leases().current_checkpoint().files) {
-        node.disk().FailReads(entry.file->data_file()->path());
+    const auto fail_reads = [](SimulatedNode& host, ShardId id) {
+      for (const auto& entry : host.FindCopy(id)->store.leases().current_checkpoint().files) {
+        host.disk().FailReads(entry.file->data_file()->path());
       }
+    };
+    for (int round = 0; round < 8; ++round) {
+      fail_reads(node, shard);
       if (round == variant) scenario.RequestMigration();
+      scenario.RunFor(700ms);
+    }
+    // An early migration can drop the damaged sections before any of them is rebuilt.
+    if (variant == 0 && scenario.GetProbeCount("repair.index_rebuilt") == 0) {
+      fail_reads(scenario.GetPrimaryNode(scenario.GetOwner()), scenario.GetOwner());
       scenario.RunFor(700ms);
     }
     scenario.HealAndCheckConvergence();
