@@ -4,7 +4,20 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <cstdlib>
+
 namespace pinkv {
+namespace {
+
+uint64_t GetSeedOffset() {
+  const char* offset = std::getenv("PINKV_SCENARIO_SEED");
+  return offset == nullptr ? 0 : std::stoull(offset);
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed)
+    : seed_(seed + GetSeedOffset()), random_(seed_), network_(clock_, GetGenerator("network")) {}
 
 SimulatedMachine& Simulation::AddMachine(std::string host) {
   return machines_.emplace_back(*this, std::move(host));

@@ -26,8 +26,8 @@ class Simulation {
   using ProbeObserver = std::function<void(SimulatedMachine& machine, std::string_view name)>;
   using ProbeCounts = std::map<std::string, uint64_t, std::less<>>;
 
-  explicit Simulation(uint64_t seed)
-      : seed_(seed), random_(seed), network_(clock_, GetGenerator("network")) {}
+  // Adds the number in the variable PINKV_SCENARIO_SEED to `seed`.
+  explicit Simulation(uint64_t seed);
   Simulation(const Simulation&) = delete;
   Simulation& operator=(const Simulation&) = delete;
 

@@ -12,8 +12,7 @@ namespace {
 CheckedClusterOptions PrepareScenario(std::string_view name, ClusterOptions options) {
   fmt::print(stderr, "scenario: {}\n", name);
   SetLogLevel(std::getenv("PINKV_SCENARIO_LOG") == nullptr ? LogLevel::kOff : LogLevel::kInfo);
-  const char* seed_offset = std::getenv("PINKV_SCENARIO_SEED");
-  options.seed = ComputeChecksum(name) + (seed_offset == nullptr ? 0 : std::stoull(seed_offset));
+  options.seed = ComputeChecksum(name);
   return {.cluster = std::move(options), .traffic = {.hash_tag_count = 2, .think_time = 40ms}};
 }
 

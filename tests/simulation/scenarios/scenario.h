@@ -12,7 +12,7 @@ Task<Result<std::string>> SendCommand(Runtime& runtime, Endpoint endpoint,
 class Scenario : public CheckedCluster {
  public:
   // Prints `name`, which identifies the variant if a check aborts the process, and derives the seed
-  // from it and from the number in the variable PINKV_SCENARIO_SEED. The clients are not started.
+  // from it. The clients are not started.
   explicit Scenario(std::string_view name, ClusterOptions options = {});
 
   // Starts the clients and lets them write for a second.
