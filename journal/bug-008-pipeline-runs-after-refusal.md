@@ -20,10 +20,30 @@ waits for them has then sent everything. `MOVED` is sent at once, and the hold s
 | Hold every `MOVED` | Adds 250 ms to every migration and failover. |
 | Never refuse | Clients without a timeout hang for the whole outage. |
 
-**Still open.** A sender that stalls for over 250 ms exactly between two requests has sent two pipelines. `tests/known_bugs/cases/paused_pipeline.py` shows the reordering.
-No fix exists on an open connection. A client that has read the error and then sends a new write produces the same bytes at the same times as one that has stalled, and TCP does not
-show whether the error was read. The first must be served, so the second is too. Closing the connection gives its other requests unknown outcomes, although planned failovers promise every request a reply.
+**A sender that stalls** for over 250 ms exactly between two requests has sent two pipelines. On real processes, a client sent `APPEND key a` to a replica, stalled while that copy became the primary, and sent
+`APPEND key b`. After its retry the value was `ba`.
+
+*No fix exists on an open connection.* Take two clients. The first has sent a request, and stalls for a time T before the rest of its pipeline. The second has sent the same request, read the error,
+finished its retry elsewhere, and after T sends an unrelated write. The server receives the same bytes at the same times from both, and TCP does not show whether the error was read. So it must treat them
+alike. If it refuses the write for every T, the second client can never use the connection again. If it executes it for some T, the first is reordered. Only closing the connection escapes that.
 On a connection that never pauses, [bug 215](bug-215-hot-slot-stays-refused.md) ends the pipeline.
+
+*Second fix.* When a copy seals itself as a candidate, it closes each connection that has been silent since it redirected a request of its own shard. The case above is now a connection error. No request is
+in flight, so no outcome becomes unknown, and pools notice the close when they next take the connection. A redirected *read* counts too, because the rest of its pipeline could overtake it just as well; on a
+`READONLY` connection it does not, since that stays in use.
+
+*Wrong guess.* The first version closed at the promotion, on the assumption that the FIN would precede every redirect to this copy. Seed 265 of the first 400 disproved it: the former primary redirected two clients
+0.2 ms later, and one request crossed the FIN. The seal precedes the activation by a commit and a write to etcd. That version also closed idle connections that had been used since their redirect, which are the
+likeliest to be used again.
+
+| Rejected (reasoned) | Why |
+| --- | --- |
+| Closing busy connections too | redis-py then repeats the writes that its pipeline has executed on other shards ([bug 9](bug-009-clusterdown-repeats-pipeline.md)). |
+| Answering the next write with `CLUSTERDOWN`, or closing when it arrives | The same, and for every pooled connection after each second failover. |
+| Closing after `TRYAGAIN`, or when a slot migrates here | That connection is in use for the shard's other slots or for the retry, so the close would race with requests. |
+
+So the 250 ms rule remains after `TRYAGAIN`, for a slot that migrates to the copy, and on a connection that has sent anything since its pipeline ended, or within 250 ms before the seal.
+`RequestOrderTest.StalledPipelineIsClosedWhenItsCopyBecomesPrimary` and `test_pipeline_order.py` fail without the second fix; `PromotionClosesNoOtherConnection` has its limits.
 
 **Tests.** `RequestOrderTest.RoutingTimeoutRefusesTheWholePipelineButNotItsRetry` (before: 24,966 of 50,000 refused), `RedirectCoversThePipelineAfterTheCopyBecomesPrimary` and
 `ReplicaReadDoesNotOvertakeARedirectedWrite`. Stock clients sent 2,000 numbered APPENDs 8.1 s before an outage ended, one run each:

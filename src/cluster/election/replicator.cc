@@ -67,6 +67,8 @@ ServingRole Replicator::role() const {
 
 Epoch Replicator::epoch() const { return role_manager_->promised_epoch(); }
 
+bool Replicator::is_electing() const { return role_manager_->is_electing(); }
+
 const Member* Replicator::FindPrimary() const {
   const Replica* replica = role_manager_->replica();
   if (replica != nullptr && replica->is_primary_activated()) return &replica->primary();

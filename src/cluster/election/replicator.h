@@ -55,6 +55,8 @@ class Replicator {
   const Member* FindRedirectTarget() const;
   // Notified when role(), epoch(), one of these two, is_removed() or is_outdated() changes.
   Notifier& role_changed();
+  // True while the copy tries to become the primary. Its epoch() changes before it succeeds.
+  bool is_electing() const;
 
   // Requires Store::is_writing(). Call it right after Transaction::Commit, with its outcome.
   // Without writes it starts a confirmation round, which all requests of this turn share.

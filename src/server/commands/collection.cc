@@ -178,7 +178,7 @@ Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, 
     CO_RETURN_IF_ERROR(co_await scan);
     if (range.size() == 0) co_return {};
     co_await transaction_.runtime().Yield();
-    CO_RETURN_IF_ERROR(transaction_.CheckSize());
+    CO_RETURN_IF_ERROR(transaction_.CheckCanCommit());
     if (!step.is_full()) {
       co_return MakeError(ErrorCode::kInternal, "collection {} has no members at ranks [{}, {})",
                           info_.collection, range.begin, range.end);

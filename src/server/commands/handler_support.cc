@@ -9,7 +9,7 @@ namespace {
 
 Task<Status> YieldToEventLoop(Transaction& transaction) {
   co_await transaction.runtime().Yield();
-  co_return transaction.CheckSize();
+  co_return transaction.CheckCanCommit();
 }
 
 Task<Result<StoredString>> ReadUncachedString(Transaction& transaction, const Key& key,
@@ -31,7 +31,7 @@ ReadyOrTask<Status> PaceLoop(CommandContext& context, uint64_t iteration_count) 
   RETURN_IF_ERROR(context.reply.CheckSize());
   if (context.check_abort != nullptr) RETURN_IF_ERROR((*context.check_abort)());
   if (context.pacer.AddIterations(iteration_count)) return YieldToEventLoop(context.transaction);
-  return context.transaction.CheckSize();
+  return context.transaction.CheckCanCommit();
 }
 
 Task<Status> AppendValueInSteps(CommandContext& context, const Key& key, std::string_view value,

@@ -35,7 +35,7 @@ Task<Status> AppendRanks(CommandContext& context, Collection& source, RankRange 
 Task<Status> CheckDiskSpaceForCopy(CommandContext& context, Collection& source, RankRange excluded,
                                    uint64_t member_count) {
   const Transaction& transaction = context.transaction;
-  CO_RETURN_IF_ERROR(transaction.CheckSize());
+  CO_RETURN_IF_ERROR(transaction.CheckCanCommit());
   const Status growth = transaction.CheckWrite(WriteKind::kGrowth);
   if (growth || growth.error().code == ErrorCode::kLimitExceeded) co_return {};
   uint64_t log_bytes = (member_count - excluded.size()) * kScoreRecordBytes;
@@ -44,7 +44,7 @@ Task<Status> CheckDiskSpaceForCopy(CommandContext& context, Collection& source, 
       MemberList batch(context.reply.quota());
       CO_RETURN_IF_ERROR(co_await ReadBatch(source, range, batch));
       for (const CollectionMember& member : batch.members()) log_bytes += member.name.size();
-      CO_RETURN_IF_ERROR(transaction.CheckSize());
+      CO_RETURN_IF_ERROR(transaction.CheckCanCommit());
       CO_RETURN_IF_ERROR(transaction.CheckWrite(WriteKind::kUpdate, log_bytes));
       CO_RETURN_IF_ERROR(co_await PaceLoop(context, batch.members().size()));
     }

@@ -93,6 +93,7 @@ class RequestPipeline {
         break;
       has_new_input = true;
       session_.replies.EndReceive();
+      if (session_.failed_watch && session_.replies.IsIdle()) EndWatch(session_.failed_watch);
       session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
       session_.routing.clock_check_version.reset();
       if (!session_.replies.is_draining_input()) session_.routing.deadline = kNoDeadline;
@@ -231,7 +232,7 @@ class RequestPipeline {
                   MonotonicTime start_time, size_t reply_bytes) {
     const bool has_keys = !request.keys.empty();
     // EXEC has the slot of its block.
-    if (!has_keys && (condition.kind == ReplyCondition::kNone || !condition.has_slot)) return;
+    if (!has_keys && (condition.kind == ReplyCondition::kNone || !condition.is_refusable)) return;
     port_.statistics.AddSlotUsage(has_keys ? request.slot : condition.slot, request.arguments,
                                   weight, runtime_.ReadPreciseTime() - start_time, reply_bytes);
     if (has_keys) port_.statistics.AddKeys(request, weight, runtime_.Now());

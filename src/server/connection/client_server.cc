@@ -19,16 +19,12 @@ constexpr Duration kClientDrainTimeout = 5s;
 // After a topology refresh, GLIDE skips the next ones for 15 s plus a jitter of up to 15 s.
 constexpr Duration kMaxGlideRefreshDelay = 30s;
 
-bool HasUnfinishedRequest(const ClientSession& session) {
-  return !session.socket.input().empty() || session.multi || !session.replies.IsIdle();
-}
-
 // Some clients start every request at a seed port, so its redirects never end.
 bool IsPortActive(const ClientPort& port) {
   const Duration quiet_time = port.context.runtime.Now() - port.router.last_redirect_time();
   return (port.context.copy != nullptr && quiet_time < kDrainQuietTime) ||
-         std::ranges::any_of(port.sessions,
-                             [](const auto& entry) { return HasUnfinishedRequest(*entry.second); });
+         std::ranges::any_of(
+             port.sessions, [](const auto& entry) { return entry.second->HasUnfinishedRequest(); });
 }
 
 // MOVED corrects only GLIDE's primary. It reads from an unlisted replica until its next refresh.
@@ -51,6 +47,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
   TaskScope guards(context.runtime);
   if (context.copy != nullptr) {
     guards.Spawn(RestartRequestsAfterHandover(port));
+    guards.Spawn(CloseRedirectedConnectionsBeforePromotion(port));
     guards.Spawn(RedirectStalledReplicaReads(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
   }

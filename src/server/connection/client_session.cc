@@ -9,6 +9,8 @@ void ClientSession::RecordRefusal(std::optional<SlotId> slot, const Refusal& ref
   if (refusal.is_redirect && !starts_draining && NeedsTwoStepDrain(*this)) {
     replies.HoldRunningReply(port.context.copy->stop_time + kHeldRedirectDelay);
   }
+  // A client of replicas expects redirects of its reads, and keeps using the connection.
+  if (slot && (!allows_replica_reads || MayWrite())) replies.RememberRedirect(*slot, refusal);
   replies.RecordRefusal(slot, refusal, starts_draining);
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/checksum.h"
 #include "server/connection/access_control.h"
 #include "server/connection/exec_effects.h"
 #include "server/connection/reply_queue.h"
@@ -19,7 +20,6 @@
 #include "server/connection/topology_cache.h"
 #include "server/execution/request_executor.h"
 #include "server/scripting/script_engine.h"
-#include "storage/store/key_watch.h"
 
 namespace pinkv {
 
@@ -112,6 +112,16 @@ struct ClientSession final : ClientState {
                      bool starts_draining) override;
   bool HasBarrierBefore(Epoch epoch) const override { return replies.HasBarrierBefore(epoch); }
   Task<> WaitForEarlierReplies() override { return replies.WaitUntilEmpty(); }
+  bool HasUnfinishedRequest() const {
+    return !socket.input().empty() || multi || !replies.IsIdle();
+  }
+  // Whether the running request, or else the last one, may write.
+  bool MayWrite() const {
+    return last_command->HasFlag(CommandFlag::kWrite) ||
+           (last_command->HasFlag(CommandTrait::kConditionalWrite) && may_request_write);
+  }
+  // Identifies the client's machine in logged watches.
+  uint64_t ComputeHostHash() const { return ComputeChecksum(socket.GetPeerEndpoint().host); }
 
   ClientPort& port;
   Socket& socket;
@@ -133,7 +143,9 @@ struct ClientSession final : ClientState {
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();
 
-  std::unique_ptr<KeyWatch> watch;
+  // That of an EXEC that did not run, until the client sends more after its reply. A client that
+  // has missed the reply may send the block again.
+  std::unique_ptr<KeyWatch> failed_watch;
   SlotId watched_slot;  // Of the last WATCH.
   // Set when a null reply has hidden a redirect, which the retry must get even on a replica.
   bool next_watch_needs_primary = false;

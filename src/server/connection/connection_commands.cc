@@ -3,6 +3,7 @@
 
 #include "server/commands/handler_support.h"
 #include "server/connection/client_session.h"
+#include "server/connection/multi_commands.h"
 #include "server/resp/redis_version.h"
 
 namespace pinkv {
@@ -138,7 +139,7 @@ Task<Status> HandleQuit(ServerRequest& request) {
 Task<Status> HandleReset(ServerRequest& request) {
   ClientSession& session = request.session;
   session.multi.reset();
-  session.watch.reset();
+  EndWatch(session.watch);
   session.is_exempt_from_eviction = session.skips_touch = false;
   session.protocol = Protocol::kResp2;
   session.allows_replica_reads = false;

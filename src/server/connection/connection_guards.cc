@@ -14,12 +14,6 @@ constexpr Duration kStalledReadPollInterval = 250ms;
 constexpr Duration kPasswordPollInterval = 500ms;
 constexpr Duration kHttpLogInterval = 1min;
 
-bool MayWrite(const ClientSession& session) {
-  const Command& command = *session.last_command;
-  return command.HasFlag(CommandFlag::kWrite) ||
-         (command.HasFlag(CommandTrait::kConditionalWrite) && session.may_request_write);
-}
-
 }  // namespace
 
 Task<> CancelAbandonedReads(ClientSession& session) {
@@ -33,7 +27,7 @@ Task<> CancelAbandonedReads(ClientSession& session) {
     if (std::exchange(observed_number, number) != number) {
       deadline = runtime.Now() + kAbandonedRequestTimeout;
     }
-    if (number && !MayWrite(session) && (is_broken || runtime.Now() >= deadline)) {
+    if (number && !session.MayWrite() && (is_broken || runtime.Now() >= deadline)) {
       runtime.ReachProbe("client.abandoned_read_cancelled");
       co_return session.replies.Close();
     }
@@ -80,6 +74,22 @@ Task<> RestartRequestsAfterHandover(ClientPort& port) {
     co_await port.context.runtime.Sleep(kPollInterval);
     if (store.is_writing()) continue;
     for (const auto& [id, session] : port.sessions) session->restart_request();
+  }
+}
+
+Task<> CloseRedirectedConnectionsBeforePromotion(ClientPort& port) {
+  Replicator& replicator = port.context.copy->replicator;
+  while (true) {
+    // Until the activation no copy redirects a client here, so no such request meets the close.
+    const Epoch epoch = replicator.epoch();
+    while (replicator.epoch() == epoch) co_await replicator.role_changed().Wait();
+    if (!replicator.is_electing()) continue;
+    for (const auto& [id, session] : port.sessions) {
+      // A client whose request fails on a busy connection would repeat writes that have executed.
+      if (!session->replies.IsSilentSinceRedirect() || session->HasUnfinishedRequest()) continue;
+      port.context.runtime.ReachProbe("client.redirected_connection_closed");
+      session->replies.Close();
+    }
   }
 }
 

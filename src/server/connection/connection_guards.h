@@ -22,6 +22,11 @@ Task<> CloseRevokedLogins(ClientPort& port);
 // that they are redirected. Never returns.
 Task<> RestartRequestsAfterHandover(ClientPort& port);
 
+// When the copy is about to become the primary, closes the connections that have been idle since it
+// redirected a request of its shard. Their next request may be the stalled rest of that pipeline,
+// which would then execute. Never returns.
+Task<> CloseRedirectedConnectionsBeforePromotion(ClientPort& port);
+
 // Restarts and redirects the requests that have waited for kReadIndexTimeout on a replica whose
 // disk has had an operation pending for that long. Never returns.
 Task<> RedirectStalledReplicaReads(ClientPort& port);

@@ -100,10 +100,14 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   std::unique_ptr<MultiBlock> block = std::move(session.multi);
   std::unique_ptr<KeyWatch> watch = std::move(session.watch);
-  const absl::Cleanup restore_for_restart = [&] {
-    if (!std::exchange(session.is_exec_restartable, false)) return;
-    session.multi = std::move(block);
-    session.watch = std::move(watch);
+  const absl::Cleanup keep_watch = [&] {
+    if (std::exchange(session.is_exec_restartable, false)) {
+      session.multi = std::move(block);
+      session.watch = std::move(watch);
+    } else if (watch != nullptr) {
+      EndWatch(session.failed_watch);
+      session.failed_watch = std::move(watch);
+    }
   };
   session.may_request_write = block->has_write_command;
   // The reply queue must not refuse an earlier read while it lacks this block's committed write.
@@ -121,6 +125,8 @@ Task<Status> HandleExec(ServerRequest& request) {
       request.condition.null_reply_protocol = session.protocol;
       is_aborted = request.condition.outcome == ReplyCondition::kRefusal;
     }
+    // The record follows the block's own, so it commits only if the block does.
+    if (request.condition.outcome == ReplyCondition::kResult) EndWatch(watch);
   }
   if (is_aborted) {
     request.reply.Truncate(0);
@@ -134,9 +140,27 @@ Task<Status> HandleExec(ServerRequest& request) {
 Task<Status> HandleDiscard(ServerRequest& request) {
   if (!request.session.multi) co_return MakeUserError("ERR DISCARD without MULTI");
   request.session.multi.reset();
-  request.session.watch.reset();
+  EndWatch(request.session.watch);
   request.reply.WriteOk();
   co_return {};
+}
+
+// The reply waits for the record, so every later primary of the slot knows of the watch. After a
+// refusal, the client would not expect the watch, and a plain block could get a null reply.
+Status LogWatch(ServerRequest& request) {
+  ServedCopy& copy = *request.context.copy;
+  if (copy.replicator.role() != ServingRole::kPrimary ||
+      !copy.store.context().is_format_level_5_enabled) {
+    return {};
+  }
+  const Result<LogAddress> address =
+      request.session.watch->LogKeys(request.slot, request.keys, request.session.ComputeHostHash());
+  if (!address) return MakeUserError("ERR " + address.error().message);
+  request.condition = {.barrier = copy.replicator.CreateBarrier(*address, /*has_writes=*/true),
+                       .slot = request.slot,
+                       .kind = ReplyCondition::kWrite,
+                       .is_refusable = false};
+  return {};
 }
 
 Task<Status> HandleWatch(ServerRequest& request) {
@@ -148,6 +172,7 @@ Task<Status> HandleWatch(ServerRequest& request) {
                                                &request.context.counters.client_memory);
   }
   session.watched_slot = request.slot;
+  CO_RETURN_IF_ERROR(LogWatch(request));
   // The keys before a failure stay watched.
   for (const Key& key : request.keys) {
     if (const Status status = session.watch->Add(request.slot, key); !status) {
@@ -160,7 +185,7 @@ Task<Status> HandleWatch(ServerRequest& request) {
 }
 
 Task<Status> HandleUnwatch(ServerRequest& request) {
-  request.session.watch.reset();
+  EndWatch(request.session.watch);
   return HandleNoOperation(request);
 }
 
@@ -179,6 +204,10 @@ constexpr ServerCommand kCommands[] = {
 };
 
 }  // namespace
+
+void EndWatch(std::unique_ptr<KeyWatch>& watch) {
+  if (watch != nullptr) std::exchange(watch, nullptr)->EndLoggedWatch();
+}
 
 Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {

@@ -8,6 +8,10 @@ namespace pinkv {
 // Covers the arguments of the queued commands and their bookkeeping.
 inline constexpr size_t kMaxMultiBlockBytes = 128 * kMiB;
 
+// Ends `watch`, which may be null, once no block can rely on it any more. A watch that is destroyed
+// without this is abandoned.
+void EndWatch(std::unique_ptr<KeyWatch>& watch);
+
 // Handles a request between MULTI and EXEC: queues it, or executes it if it controls the block.
 Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,
                                           ReplyWriter& reply);

@@ -109,6 +109,11 @@ void ReplyQueue::RecordRefusal(std::optional<SlotId> slot, Refusal refusal, bool
   refusals_.AddRefusal(slot, std::move(refusal), finished_reply_count_, starts_draining);
 }
 
+void ReplyQueue::RememberRedirect(SlotId slot, const Refusal& refusal) {
+  has_redirect_ |= refusal.is_redirect && context_.copy != nullptr &&
+                   context_.copy->store.GetSlotAccess(slot) != SlotAccess::kNotOwned;
+}
+
 void ReplyQueue::BeginReceive() {
   refusals_.BeginReceive(/*has_partial_request=*/!socket_.input().empty());
   if (refusals_.is_draining()) finished_.NotifyAll();
@@ -321,7 +326,9 @@ Task<bool> ReplyQueue::ResolveFailedRead() {
   while (write_end_number_ <= CountSentReplies()) {
     const Route route = router_.FindRoute(slot);
     if (route.IsKnown() || context_.runtime.Now() >= routing_deadline_) {
-      refusals_.AddRefusalOfHeldReplies(slot, MakeRouteRefusal(route, slot), finished_reply_count_);
+      Refusal refusal = MakeRouteRefusal(route, slot);
+      RememberRedirect(slot, refusal);
+      refusals_.AddRefusalOfHeldReplies(slot, std::move(refusal), finished_reply_count_);
       co_return true;
     }
     co_await router_.changed().Wait(routing_deadline_);
@@ -359,7 +366,9 @@ bool ReplyQueue::DiscardWrites(size_t offset) {
   const std::span replies = std::span(replies_).subspan(sent_reply_count_ + offset);
   const ReplyCondition& first = replies.front().condition;
   // The later writes of its epoch have higher addresses, so they are discarded too.
-  if (!first.has_slot || first.barrier.epoch != last_barrier_epoch_) return false;
+  if (first.barrier.epoch != last_barrier_epoch_) return false;
+  const auto is_refusable = [](const HeldReply& reply) { return reply.condition.is_refusable; };
+  if (!std::ranges::all_of(replies, is_refusable)) return false;
   context_.runtime.ReachProbe("client.write_discarded");
   for (HeldReply& reply : replies) {
     if (reply.condition.kind == ReplyCondition::kNone) continue;

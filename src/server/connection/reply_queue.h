@@ -11,6 +11,7 @@
 #include <list>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "runtime/async/network.h"
@@ -58,10 +59,17 @@ class ReplyQueue {
   const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const {
     return refusals_.empty() ? nullptr : refusals_.FindRefusal(slot, role);
   }
+  // Has no effect unless `refusal` is a redirect to another copy of this shard.
+  void RememberRedirect(SlotId slot, const Refusal& refusal);
+  // True if the pipeline of such a redirect counts as ended, and no input has arrived since.
+  bool IsSilentSinceRedirect() const { return has_redirect_ && refusals_.empty(); }
   bool is_draining_input() const { return refusals_.is_draining(); }
   // Called around each wait for input.
   void BeginReceive();
-  void EndReceive() { refusals_.EndReceive(); }
+  void EndReceive() {
+    refusals_.EndReceive();
+    if (refusals_.empty()) has_redirect_ = false;
+  }
   // See ClientState.
   bool HasBarrierBefore(Epoch epoch) const {
     return last_barrier_epoch_ < epoch && CountSentReplies() < barrier_end_number_;
@@ -159,7 +167,7 @@ class ReplyQueue {
   // confirms it, or else records its refusal. Returns false if that write's outcome is unknown.
   Task<bool> ResolveFailedRead();
   // For the write `offset` replies after the first, whose barrier is kDiscarded. Turns it and all
-  // later replies with barriers into failed reads. Returns false if the write has no slot.
+  // later replies with barriers into failed reads. Returns false if one cannot be refused.
   bool DiscardWrites(size_t offset);
   Task<> RefuseFirstReply(std::string message);
   // Takes the first `count` elements of `samples_`.
@@ -192,6 +200,7 @@ class ReplyQueue {
   MemoryReservation writer_reservation_{context_.counters.client_memory};
   MemoryReservation output_reservation_{context_.counters.client_memory};
   bool has_writer_ = false;
+  bool has_redirect_ = false;
   LogAddress last_write_address_;
   bool is_closed_ = false;
   // Execution waits for replies to be sent, so they are not held while the input drains.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kQueuedRequestsPerYield = 128;
 constexpr size_t kQueuedRequestsPerClockCheck = 8;
+constexpr std::string_view kAbandonedWatchError =
+    "EXECABORT Transaction discarded because it writes a modified key that this host watched on "
+    "another connection, which has closed or lost its primary. Start again with WATCH.";
 
 // FLUSHALL and SCAN are examples. A script without keys accesses none.
 bool AccessesWholeShard(const Command& command) {
@@ -25,7 +28,7 @@ Task<Status> ExecuteShardCommand(ServerRequest& request) {
     co_return {};
   }
   const Status status = co_await session.port.commands.Execute(request);
-  request.condition.has_slot = false;
+  request.condition.is_refusable = false;  // It has no redirect.
   if (!status && status.error().code == ErrorCode::kUnavailable) {
     session.RecordRefusal(std::nullopt, {status.error().message}, /*starts_draining=*/false);
   }
@@ -79,7 +82,7 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
       CommandContext context{*transaction, request.arguments, request.keys, reply};
       CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
     }
-    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->CheckSize());
+    if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->CheckCanCommit());
     Runtime& runtime = session.port.context.runtime;
     if ((index + 1) % kQueuedRequestsPerYield == 0 ||
         ((index + 1) % kQueuedRequestsPerClockCheck == 0 && runtime.IsTimeSliceOver())) {
@@ -87,6 +90,23 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
     }
   }
   co_return {};
+}
+
+// Whether `block` may rely on a modified watch that its client made on another connection.
+bool HasModifiedAbandonedWatch(const ClientSession& session, const MultiBlock& block,
+                               const KeyWatch* watch, Transaction& transaction) {
+  if (!block.has_write_command || !transaction.HasAbandonedWatches()) return false;
+  absl::flat_hash_set<KeyDigest> unwatched_digests;
+  for (size_t index = 0; index < block.requests.size(); ++index) {
+    const Request request = block.requests.GetRequest(index);
+    if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
+    for (const Key& key : request.keys) {
+      if (watch == nullptr || !watch->Contains(request.slot, key))
+        unwatched_digests.insert(key.digest);
+    }
+  }
+  return !unwatched_digests.empty() &&
+         transaction.HasModifiedAbandonedWatch(session.ComputeHostHash(), unwatched_digests);
 }
 
 // Applies the effects of the server commands in a block whose transaction has ended with
@@ -133,6 +153,7 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     reply.WriteError("ERR " + status.error().message);
     co_return {};
   }
+  bool has_run = false;  // In the last attempt.
   std::optional<ExecEffects> effects;
   const absl::Cleanup reset_effects = [&] { session.exec_effects = nullptr; };
   const auto execute = [&](CommandContext& context) -> Task<Status> {
@@ -140,10 +161,18 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     const auto is_modified = [&] {
       return watch != nullptr && context.transaction.IsModified(*watch);
     };
+    has_run = false;
     if (is_modified()) {
       reply.WriteNullArray();
       co_return {};
     }
+    // The caller of a plain block would not check for a null reply.
+    if (HasModifiedAbandonedWatch(session, block, watch, context.transaction)) {
+      session.port.context.runtime.ReachProbe("client.abandoned_watch_aborted_block");
+      reply.WriteError(kAbandonedWatchError);
+      co_return {};
+    }
+    has_run = true;
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
     // Nothing may suspend between the next check and the commit.
@@ -157,9 +186,11 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
                         .slot = block.slot.value_or(session.watched_slot)};
   const Procedure procedure{block.has_write_command, block.staging_bytes, execute};
   session.is_exec_restartable = true;
-  const ReplyCondition condition =
+  ReplyCondition condition =
       co_await session.port.executor.Execute(session, request, reply, &procedure);
   session.is_exec_restartable = false;
+  if (!has_run && condition.outcome == ReplyCondition::kResult)
+    condition.outcome = ReplyCondition::kFailure;
   if (!effects || condition.outcome != ReplyCondition::kResult) co_return condition;
   co_return co_await CommitExecEffects(session, *effects, condition, reply);
 }

@@ -63,7 +63,7 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
                               .execute_server_command = execute_server_command};
   CO_RETURN_IF_ERROR(co_await engine.Execute(*script, context));
   // Commit would fail too, but would discard the keys that the next attempt must lock.
-  co_return transaction != nullptr ? transaction->CheckSize() : Status{};
+  co_return transaction != nullptr ? transaction->CheckCanCommit() : Status{};
 }
 
 // The message of a server command's error is its reply.

@@ -19,6 +19,15 @@ bool MustWaitToWrite(const ClientState& client, const WriteThrottle& throttle) {
   return client.is_write_admitted ? throttle.IsOverloaded() : throttle.IsAdmissionDelayed();
 }
 
+// A redirect would make a watching client send its block to the new primary, where it watches
+// nothing. So a former primary answers its reads, until it has had to refuse one of its requests.
+bool MayReadOnReplica(const ClientState& client, const AdmissionRequest& request) {
+  if (request.is_write) return false;
+  return client.allows_replica_reads ||
+         (client.watch != nullptr && request.starts_transaction &&
+          client.FindRefusal(request.slot, ServingRole::kPrimary) == nullptr);
+}
+
 }  // namespace
 
 std::optional<Refusal> RepeatEarlierRefusal(ClientState& client, std::optional<SlotId> slot,
@@ -57,7 +66,7 @@ Admission AdmissionControl::Admit(ClientState& client, const AdmissionRequest& r
 }
 
 Admission AdmissionControl::AdmitToRoute(ClientState& client, const AdmissionRequest& request) {
-  const bool allows_replica = client.allows_replica_reads && !request.is_write;
+  const bool allows_replica = MayReadOnReplica(client, request);
   const Route route = router_.FindRoute(
       request.slot, allows_replica ? client.routing.replica_read : ReplicaRead::kForbidden);
   if (!route.IsLocal()) [[unlikely]] {

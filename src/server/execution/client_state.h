@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "server/execution/refusal.h"
 #include "server/execution/request_router.h"
+#include "storage/store/key_watch.h"
 
 namespace pinkv {
 
@@ -34,6 +36,7 @@ class ClientState {
 
   RoutingState routing;
   bool allows_replica_reads = false;
+  std::unique_ptr<KeyWatch> watch;  // From WATCH until its block starts.
   // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
   bool is_write_admitted = false;
 

@@ -23,14 +23,15 @@ struct Request {
 struct ReplyCondition {
   // If the barrier fails, a read is refused, and a write closes its connection.
   enum Kind : uint8_t { kNone, kRead, kWrite };
-  // After kFailure, a final error, and after kRefusal, the transaction had no effect.
+  // Unless it is kResult, the request had no effect. Clients repeat it only after kRefusal.
   enum Outcome : uint8_t { kResult, kFailure, kRefusal };
 
   ReplyBarrier barrier;
   SlotId slot;
   Kind kind = kNone;
   Outcome outcome = kResult;
-  bool has_slot = true;  // False for a request on the whole shard, which has no redirect.
+  // False for a write that closes its connection even if it is known to be discarded.
+  bool is_refusable = true;
   // Set for an EXEC that replies with null in this protocol instead of a refusal.
   std::optional<Protocol> null_reply_protocol{};
 };

@@ -92,9 +92,9 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
     // It precedes every other failure, because the caller starts the script again on kUnavailable.
     CO_RETURN_IF_ERROR(check_abort());
     if (context != nullptr && context->transaction != nullptr) {
-      CO_RETURN_IF_ERROR(context->transaction->CheckSize());
+      CO_RETURN_IF_ERROR(context->transaction->CheckCanCommit());
     } else if (context != nullptr && context->exec_transaction != nullptr) {
-      CO_RETURN_IF_ERROR(context->exec_transaction->CheckSize());
+      CO_RETURN_IF_ERROR(context->exec_transaction->CheckCanCommit());
     }
     if (event != kCommand) continue;
     command_output.clear();
@@ -173,7 +173,7 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
     step_bytes = 0;
     co_await runtime_.Yield();
     CO_RETURN_IF_ERROR(check_abort());
-    CO_RETURN_IF_ERROR(context.transaction->CheckSize());
+    CO_RETURN_IF_ERROR(context.transaction->CheckCanCommit());
   }
   if (context.transaction->HasAmbiguousDigest(keys)) {
     CO_RETURN_IF_ERROR(co_await context.transaction->VerifyKeyNames(keys));

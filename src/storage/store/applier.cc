@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/serialization.h"
 #include "storage/store/applicable_records.h"
 
 namespace pinkv {
@@ -276,7 +277,11 @@ size_t Applier::ApplyRecords() {
     }
     core_.keys->Prefetch(lookups_);
     for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
-      if (!decoded.changes_data) continue;
+      if (!decoded.changes_data) {
+        if (const auto* record = std::get_if<WatchRecord>(&decoded.record))
+          ApplyWatchRecord(*record);
+        continue;
+      }
       if (is_large) TrackCollection(decoded);
       ApplyRecord(decoded);
     }
@@ -350,6 +355,7 @@ void Applier::TrackCollection(const DecodedRecord& decoded) {
 void Applier::ApplyRecord(const DecodedRecord& decoded) {
   // The primary marks a watch when the write enters the overlay.
   if (!watches_.empty() && !core_.is_writing) watches_.MarkModified(decoded.GetObjectId());
+  if (!core_.logged_watches.empty()) core_.logged_watches.MarkModified(decoded.GetObjectId());
   if (transactions_.has_scripts() && !core_.is_writing) {
     transactions_.RecordWrite(decoded.GetObjectId());
   }
@@ -367,6 +373,12 @@ void Applier::ApplyRecord(const DecodedRecord& decoded) {
       decoded.record);
 }
 
+void Applier::ApplyWatchRecord(const WatchRecord& record) {
+  const Result<WatchUpdate> update = Decode<WatchUpdate>(record.payload);
+  if (!update) return core_.context.report_failure(update.error());
+  core_.logged_watches.ApplyUpdate(record.slot, *update);
+}
+
 void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (change.expiry) {
     core_.expiry_state = change.expiry->state;
@@ -376,6 +388,8 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (const SlotSet cleared = change.dropped_slots | change.imported_slots; !cleared.empty()) {
     core_.keys->DropSlots(cleared, address);
     core_.ranges->DropSlots(cleared);
+    core_.logged_watches.ClearSlots(cleared,
+                                    change.owned_slots.value_or(core_.slots.owned_slots()));
   }
   if (change.import) imports_.Install(*change.import, change.imported_slots, address);
   if (change.owned_slots) core_.slots.SetOwnedSlots(*change.owned_slots);

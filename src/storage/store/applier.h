@@ -80,6 +80,7 @@ class Applier {
   // Precedes ApplyRecord in a batch that may be split.
   void TrackCollection(const DecodedRecord& decoded);
   void ApplyRecord(const DecodedRecord& decoded);
+  void ApplyWatchRecord(const WatchRecord& record);
   void ApplyShardChange(const ShardChange& change, LogAddress address);
   void FinishBatch();
   uint64_t CountApplicableBytes() const;

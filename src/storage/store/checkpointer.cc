@@ -73,6 +73,7 @@ void Checkpointer::Begin() {
                                core_.expiry_state.ToOptional()};
   frozen_->SetLostSlots(core_.slots.lost_slots());
   frozen_->properties = core_.properties.ToOptional();
+  frozen_->watches = core_.logged_watches.ListWatches();
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);
   frozen_->ranges = core_.ranges->Freeze();

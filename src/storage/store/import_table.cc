@@ -137,6 +137,7 @@ Task<Status> ImportTable::Prepare(ImportId id) {
 void ImportTable::Install(ImportId id, const SlotSet& slots, LogAddress address) {
   core_.keys->ImportSlots(id, slots, address);
   core_.ranges->ImportSlots(slots, *std::exchange(imports_.at(id).prepared_ranges, std::nullopt));
+  core_.logged_watches.AddWatches(imports_.at(id).parts.metadata.watches, slots);
 }
 
 void ImportTable::AddRecord(const ImportRecord& record) {

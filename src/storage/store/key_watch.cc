@@ -1,6 +1,7 @@
 #include "storage/store/key_watch.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/store/store_impl.h"
 
@@ -14,11 +15,34 @@ KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
   if (quota != nullptr) watcher_->reservation.emplace(*quota, MemoryReservation::kSmallStepBytes);
 }
 
-KeyWatch::~KeyWatch() { store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_)); }
+KeyWatch::~KeyWatch() {
+  for (const SlotId slot : logged_slots_)
+    store_.core_.logged_watches.Abandon({slot, logged_number_});
+  store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_));
+}
+
+bool KeyWatch::Contains(SlotId slot, const Key& key) const {
+  const ObjectId id = ObjectId::ForKey(slot, key.digest);
+  return watcher_->objects.contains({id.low, id.high});
+}
+
+Result<LogAddress> KeyWatch::LogKeys(SlotId slot, std::span<const Key> keys, uint64_t host_hash) {
+  if (logged_slots_.empty()) logged_number_ = store_.core_.runtime.GetRandom();
+  if (key_count_ + keys.size() > kMaxLoggedWatchKeyCount) keys = {};
+  Result<LogAddress> address =
+      store_.watch_logger_.AddKeys({slot, logged_number_}, host_hash, keys);
+  if (address) logged_slots_.insert(slot);
+  return address;
+}
+
+void KeyWatch::EndLoggedWatch() {
+  for (const SlotId slot : std::exchange(logged_slots_, {})) {
+    store_.watch_logger_.EndWatch({slot, logged_number_});
+  }
+}
 
 Status KeyWatch::Add(SlotId slot, const Key& key) {
-  const ObjectId id = ObjectId::ForKey(slot, key.digest);
-  if (watcher_->objects.contains({id.low, id.high})) return {};
+  if (Contains(slot, key)) return {};
   if (key_count_ == kMaxWatchedKeyCount) {
     return MakeError(ErrorCode::kLimitExceeded, "a connection can watch at most {} keys",
                      kMaxWatchedKeyCount);
@@ -28,7 +52,7 @@ Status KeyWatch::Add(SlotId slot, const Key& key) {
     return reservation->MakeRetryableError("the set of watched keys");
   }
   ++key_count_;
-  store_.watches_.AddObject(*watcher_, id);
+  store_.watches_.AddObject(*watcher_, ObjectId::ForKey(slot, key.digest));
   bool& has_existing_key = watcher_->has_existing_key[slot];
   if (!store_.core_.IsReadable()) {
     has_existing_key = true;

@@ -3,6 +3,8 @@
 
 #include <limits>
 #include <memory>
+#include <set>
+#include <span>
 
 #include "base/units.h"
 #include "storage/store/watch_table.h"
@@ -14,7 +16,11 @@ class StoreImpl;
 
 inline constexpr size_t kMaxWatchedKeyCount = 1 << 20;
 
-// Destroy it before the store. Transaction::IsModified evaluates it.
+// A logged watch with more keys covers their whole slots.
+inline constexpr size_t kMaxLoggedWatchKeyCount = 64;
+
+// Destroy it before the store. Transaction::IsModified evaluates it. If it is logged, destruction
+// without EndLoggedWatch abandons it: see LoggedWatchTable.
 class KeyWatch {
  public:
   // Its memory is charged to `quota`, which outlives the store, unless that is null.
@@ -26,6 +32,13 @@ class KeyWatch {
   // Has no effect if the key is already watched. Fails with kLimitExceeded past
   // kMaxWatchedKeyCount or the quota.
   Status Add(SlotId slot, const Key& key);
+  bool Contains(SlotId slot, const Key& key) const;
+  // Logs `keys` before they are added, and returns the address at which that is applied. Requires
+  // format level 5, and a writing store that owns `slot` without a hold. Fails with kLimitExceeded
+  // if the shard has too many watches.
+  Result<LogAddress> LogKeys(SlotId slot, std::span<const Key> keys, uint64_t host_hash);
+  // Declares that the client will send no block that relies on this watch.
+  void EndLoggedWatch();
   // Transaction::IsModified also considers expiry.
   bool is_written() const { return watcher_->is_modified; }
   size_t key_count() const { return key_count_; }
@@ -38,6 +51,8 @@ class KeyWatch {
   StoreImpl& store_;
   std::unique_ptr<Watcher> watcher_;
   size_t key_count_ = 0;
+  uint64_t logged_number_ = 0;
+  std::set<SlotId> logged_slots_;
   UnixMillis first_expiry_ = std::numeric_limits<UnixMillis>::max();
 };
 

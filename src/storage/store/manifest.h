@@ -8,6 +8,7 @@
 #include "storage/log/log_recovery.h"
 #include "storage/range/range_metadata.h"
 #include "storage/store/expiry_state.h"
+#include "storage/store/logged_watch.h"
 #include "storage/store/shard_properties.h"
 #include "storage/store/store_options.h"
 
@@ -35,6 +36,8 @@ struct CheckpointMetadata {
   std::optional<SlotSet> lost_slots{};          // Never empty. Requires format level 5.
   std::optional<ShardProperties> properties{};  // Requires format level 5.
   std::optional<RangeMetadata> ranges{};        // Requires format level 5.
+  // Never empty. Requires format level 5.
+  std::optional<std::vector<LoggedWatch>> watches{};
 
   SlotSet GetLostSlots() const { return lost_slots.value_or(SlotSet()); }
   void SetLostSlots(const SlotSet& slots) {

@@ -34,7 +34,7 @@ Task<Result<PagedString>> PagedString::Open(Transaction& transaction, Collection
   PagedString string(transaction, collection);
   CO_ASSIGN_OR_RETURN(const auto size,
                       co_await transaction.range_index().GetField(string.key_, kSizeField));
-  CO_RETURN_IF_ERROR(transaction.CheckSize());
+  CO_RETURN_IF_ERROR(transaction.CheckCanCommit());
   if (size) string.size_ = ByteReader(*size).ReadVarint();
   if (!size || string.size_ > kMaxValueBytes) {
     co_return MakeError(ErrorCode::kInternal, "paged string {} has no valid size", collection);
@@ -68,7 +68,7 @@ Task<Result<Buffer>> PagedString::Read(uint64_t offset, uint64_t byte_count) {
   CO_RETURN_IF_ERROR(co_await (byte_count * kScannedPagesPerLookup < size_
                                    ? LookUpPages(offset, output)
                                    : ScanPages(offset, output)));
-  CO_RETURN_IF_ERROR(transaction_->CheckSize());
+  CO_RETURN_IF_ERROR(transaction_->CheckCanCommit());
   co_return output;
 }
 
@@ -126,7 +126,7 @@ void PagedString::WriteSize(uint64_t size, bool existed) {
 
 Task<Status> PagedString::YieldToEventLoop() {
   co_await transaction_->runtime().Yield();
-  co_return transaction_->CheckSize();
+  co_return transaction_->CheckCanCommit();
 }
 
 }  // namespace pinkv

@@ -7,6 +7,7 @@
 #include "storage/keys/key_index.h"
 #include "storage/range/range_index.h"
 #include "storage/store/key.h"
+#include "storage/store/logged_watch_table.h"
 #include "storage/store/store_view.h"
 
 namespace pinkv {
@@ -41,6 +42,7 @@ struct StoreCore : VisibleStoreState {
   // The collections that the partial batch has written or detached from their key. The rest of the
   // batch may attach them to one.
   ObjectSet partial_batch_collections;
+  LoggedWatchTable logged_watches{runtime};
 
   std::unique_ptr<KeyIndex> keys;
   std::unique_ptr<RangeIndex> ranges;

@@ -202,6 +202,7 @@ void StoreImpl::StartWriting() {
               log().end().address);
   writer_.Start();
   watches_.MarkAllModified();
+  core_.logged_watches.AbandonAll();
   core_.state_changed.NotifyAll();
 }
 
@@ -303,6 +304,7 @@ void StoreImpl::HandleFailure(const Error& error) {
 void StoreImpl::StopServing() {
   writer_.Stop();
   watches_.MarkAllModified();
+  core_.logged_watches.AbandonAll();
   // The record that orders a digest may be truncated now.
   ordered_digest_address_ = {};
   checkpointer_.changed().NotifyAll();

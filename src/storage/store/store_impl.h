@@ -12,6 +12,7 @@
 #include "storage/store/content_digest.h"
 #include "storage/store/key.h"
 #include "storage/store/store.h"
+#include "storage/store/watch_logger.h"
 
 namespace pinkv {
 
@@ -173,6 +174,7 @@ class StoreImpl final : public Store, private RetainedLog {
   Applier applier_{core_, transactions_, watches_, imports_, checkpointer_, writer_};
   ResourceMonitor resources_{core_, checkpointer_, writer_};
   ActiveExpiry expiry_{core_, transactions_, writer_, resources_};
+  WatchLogger watch_logger_{core_, writer_};
 
   // Serializes Initialize, BeginFullSync, InstallCheckpoint and TruncateTail.
   Semaphore lifecycle_mutex_{core_.runtime, 1};

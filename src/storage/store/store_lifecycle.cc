@@ -115,6 +115,7 @@ Task<Status> StoreImpl::RunSeedingReset(LogOrigin origin) {
   core_.slots.SetLostSlots({});
   core_.migration_state.clear();
   core_.properties = {};
+  core_.logged_watches.Clear();
   StopServing();
   co_await CloseIndexes();
   Status status = co_await ReplaceLog(origin);
@@ -258,6 +259,7 @@ void StoreImpl::BecomeComplete(const CheckpointMetadata& metadata) {
   core_.expiry_state = metadata.expiry_state.value_or(ExpiryState{});
   core_.migration_state = metadata.migration_state;
   core_.properties = metadata.properties.value_or(ShardProperties{});
+  core_.logged_watches.AddWatches(metadata.watches, SlotSet::All());
   core_.log->ForgetControlBatches(core_.applied.address);
   core_.slots.SetOwnedSlots(metadata.owned_slots);
   core_.slots.SetLostSlots(metadata.GetLostSlots());

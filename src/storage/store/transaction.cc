@@ -136,7 +136,7 @@ Task<Status> Transaction::VerifyKeyNames(std::span<const Key> keys) {
 }
 
 Task<Status> Transaction::VerifyStoredName(const Key& key) {
-  CO_RETURN_IF_ERROR(CheckSize());
+  CO_RETURN_IF_ERROR(CheckCanCommit());
   if (!FindState(key.digest)) co_return Status{};
   Buffer storage;
   std::optional<std::string_view> name;
@@ -147,11 +147,11 @@ Task<Status> Transaction::VerifyStoredName(const Key& key) {
     // A small record costs the same read, and is cached afterwards.
     if (keys.GetUncachedSize(entry_.slot, key.digest) > key.name.size() + kBlockSize) {
       const bool has_name = co_await keys.values().HasStoredName(entry_.slot, key.digest, key.name);
-      CO_RETURN_IF_ERROR(CheckSize());
+      CO_RETURN_IF_ERROR(CheckCanCommit());
       if (has_name || !FindState(key.digest)) co_return Status{};
     }
     const Result<PutRecord> record = co_await keys.Read(entry_.slot, key.digest, storage);
-    CO_RETURN_IF_ERROR(CheckSize());
+    CO_RETURN_IF_ERROR(CheckCanCommit());
     // A key whose name is lost with its value must remain deletable and replaceable.
     if (!record && record.error().code != ErrorCode::kDataLoss) {
       co_return std::unexpected(record.error());
@@ -179,7 +179,7 @@ Task<> Transaction::PrepareLargeCommit() {
 
 Result<TransactionOutcome> Transaction::Commit() {
   PINKV_CHECK(entry_.is_linked(), "the transaction is not running");
-  Status status = CheckSize();
+  Status status = CheckCanCommit();
   if (status && depends_on_time_ && time_state_ != TimeState::kConfirmed) [[unlikely]] {
     status = MakeUnconfirmedClockError();
   }
@@ -212,7 +212,7 @@ Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
   if (entry_.HasKey(key.digest) || (writes_ && writes_->FindKeyWrite(key.digest))) return key;
   store_.writer_.UpdateTime();
-  RETURN_IF_ERROR(CheckSize());
+  RETURN_IF_ERROR(CheckCanCommit());
   const KeyInfo info = FindState(key.digest).value_or(KeyInfo{});
   if (ConflictsByExpiry(key, info)) {
     entry_.needs_primary = !store_.is_writing();
@@ -274,6 +274,27 @@ bool Transaction::IsModified(const KeyWatch& watch) {
   return true;
 }
 
+bool Transaction::HasAbandonedWatches() const {
+  return store_.core_.logged_watches.HasAbandonedWatches(entry_.slot);
+}
+
+bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash,
+                                            const absl::flat_hash_set<KeyDigest>& digests) {
+  const auto is_selected = [&](const WatchedKey& key) { return digests.contains(key.digest); };
+  // The table knows the applied writes.
+  const auto has_unapplied_change = [this](const WatchedKey& key) {
+    const bool has_expired = FindState(key.digest) && !Find({.digest = key.digest});
+    return has_expired || FindOverlayEntry(key.digest) != nullptr ||
+           (key.collection != CollectionId{} &&
+            range_index().HasStagedRecords(OpenCollection(key.collection)));
+  };
+  return store_.core_.logged_watches.HasAbandonedWatch(
+      entry_.slot, host_hash, [&](const LoggedWatch& watch) {
+        return (watch.covers_slot || std::ranges::any_of(watch.keys, is_selected)) &&
+               (watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change));
+      });
+}
+
 std::optional<KeyInfo> Transaction::Find(const Key& key) {
   std::optional<KeyInfo> info = FindState(key.digest);
   if (info && info->expiry != kNoExpiry) {
@@ -310,7 +331,7 @@ void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
 
 Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
   if (const std::optional<std::string_view> value = ReadCachedValue(key)) co_return *value;
-  CO_RETURN_IF_ERROR(CheckSize());
+  CO_RETURN_IF_ERROR(CheckCanCommit());
   if (const KeyInfo info = FindState(key.digest).value_or(KeyInfo{}); info.IsPagedString()) {
     CO_ASSIGN_OR_RETURN(PagedString string, co_await PagedString::Open(*this, info.collection));
     CO_ASSIGN_OR_RETURN(read_storage_, co_await string.Read(0, string.size()));
@@ -319,7 +340,7 @@ Task<Result<std::string_view>> Transaction::ReadValue(const Key& key) {
   CO_ASSIGN_OR_RETURN(const PutRecord record,
                       co_await store_.core_.keys->Read(entry_.slot, key.digest, read_storage_));
   if (record.key != key.name) co_return MakeDigestCollisionError(entry_.slot);
-  CO_RETURN_IF_ERROR(CheckSize());
+  CO_RETURN_IF_ERROR(CheckCanCommit());
   co_return TrackRead(key, record.value);
 }
 
@@ -333,10 +354,10 @@ std::optional<std::string_view> Transaction::ReadCachedValue(const Key& key) {
 }
 
 Task<Result<std::optional<uint64_t>>> Transaction::ReadLostMemberCount(const Key& key) {
-  CO_RETURN_IF_ERROR(CheckSize());
+  CO_RETURN_IF_ERROR(CheckCanCommit());
   const std::optional<uint64_t> member_count =
       co_await store_.core_.keys->values().ReadMemberCount(entry_.slot, key.digest);
-  CO_RETURN_IF_ERROR(CheckSize());
+  CO_RETURN_IF_ERROR(CheckCanCommit());
   co_return member_count;
 }
 
@@ -426,7 +447,7 @@ bool Transaction::IsFinalSpillDue(CollectionId collection) const {
 Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
   // With few batches in flight, other writers neither queue for long nor meet an overload.
   while (true) {
-    CO_RETURN_IF_ERROR(CheckSize());
+    CO_RETURN_IF_ERROR(CheckCanCommit());
     CO_RETURN_IF_ERROR(store_.resources_.CheckWrite(is_removing_by_copy_ ? WriteKind::kUpdate
                                                                          : WriteKind::kGrowth));
     if (store_.applied().address + kMaxUnappliedBytesBeforeSpill >= spill_end_ &&
@@ -467,7 +488,12 @@ Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
   return {};
 }
 
-Status Transaction::CheckSize() const {
+Status Transaction::CheckCanCommit() const {
+  RETURN_IF_ERROR(CheckNotAborted());
+  return IsTooLarge() ? MakeSizeError() : Status();
+}
+
+Status Transaction::CheckNotAborted() const {
   if (entry_.is_aborted) [[unlikely]] {
     if (lacks_format_level_5_) {
       return MakeError(ErrorCode::kUnsupportedVersion,
@@ -481,21 +507,22 @@ Status Transaction::CheckSize() const {
     return MakeError(ErrorCode::kUnavailable,
                      "another request used an undeclared key after the time of the script");
   }
-  if (IsTooLarge()) [[unlikely]] {
-    RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
-    if (refused_staging_bytes_ > 0) {
-      return MakeError(ErrorCode::kUnavailable, "no permit is free for {} bytes of staged members",
-                       refused_staging_bytes_);
-    }
-    if (lacks_write_memory_) {
-      return MakeError(ErrorCode::kLimitExceeded,
-                       "the writes of the node's running transactions exceed {} bytes",
-                       write_reservation_->quota().limit_bytes());
-    }
-    return MakeError(ErrorCode::kLimitExceeded, "the transaction's writes exceed {} bytes",
-                     kMaxTransactionBytes);
-  }
   return {};
+}
+
+Status Transaction::MakeSizeError() const {
+  RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
+  if (refused_staging_bytes_ > 0) {
+    return MakeError(ErrorCode::kUnavailable, "no permit is free for {} bytes of staged members",
+                     refused_staging_bytes_);
+  }
+  if (lacks_write_memory_) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the writes of the node's running transactions exceed {} bytes",
+                     write_reservation_->quota().limit_bytes());
+  }
+  return MakeError(ErrorCode::kLimitExceeded, "the transaction's writes exceed {} bytes",
+                   kMaxTransactionBytes);
 }
 
 void Transaction::Start() {

@@ -7,7 +7,7 @@
 // It sees the keys that were alive at its start, and may extend them although their deadlines pass
 // meanwhile. A role change, a store failure, the loss of its slot or a reset of the shard's time
 // aborts a suspended transaction. It can still be used safely, but its results are meaningless, and
-// ReadValue, CheckSize and Commit fail.
+// ReadValue, CheckCanCommit and Commit fail.
 // Without an agreed time it can run, but commits only if its result does not depend on the time.
 // A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once
@@ -103,7 +103,7 @@ class Transaction {
   // does past kMaxTransactionBytes.
   void ChargeWritesTo(MemoryQuota& quota) { write_reservation_.emplace(quota); }
   // From now on `reservation` grows with the staged members. If it cannot, later writes are
-  // ignored, and CheckSize and Commit fail with kUnavailable.
+  // ignored, and CheckCanCommit and Commit fail with kUnavailable.
   void ChargeStagingTo(StagingReservation& reservation) { staging_reservation_ = &reservation; }
   // Call it instead of a successful Commit.
   RestartNeeds GetRestartNeeds() const;
@@ -144,6 +144,11 @@ class Transaction {
   // True if a key of `watch` was written or has expired since it was added, or if the copy's role
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
   bool IsModified(const KeyWatch& watch);
+  // Whether the slot has watches whose connections are not on this primary. See LoggedWatchTable.
+  bool HasAbandonedWatches() const;
+  // Whether one of them is from that host, includes one of `digests`, and has been modified. Call
+  // it before the first write.
+  bool HasModifiedAbandonedWatch(uint64_t host_hash, const absl::flat_hash_set<KeyDigest>& digests);
 
   // ---- Keys. An expired key is absent. KeyInfo::expiry is a plain deadline here.
 
@@ -161,7 +166,7 @@ class Transaction {
   void SetExpiry(const Key& key, UnixMillis expiry);
   void Delete(const Key& key);
   // Logs an AnnotationRecord for the writes so far. Below format level 5, it and a Put that needs
-  // that level make CheckSize and Commit fail with kUnsupportedVersion.
+  // that level make CheckCanCommit and Commit fail with kUnsupportedVersion.
   void Annotate(std::string_view name, KeyEvent event, CollectionId collection,
                 bool ends_transaction);
 
@@ -196,16 +201,20 @@ class Transaction {
   // count as a removal, which a full node accepts, if there is memory for the temporary copy.
   void BeginRemovalByCopy(uint64_t member_count);
   void EndRemovalByCopy() { is_removing_by_copy_ = false; }
-  // The error with which `byte_count` log bytes would be refused now. Requires CheckSize to pass.
+  // The error with which `byte_count` log bytes would be refused now. Requires CheckCanCommit to
+  // pass.
   Status CheckWrite(WriteKind kind, uint64_t byte_count = 0) const;
   // Fails with kLimitExceeded once the writes exceed a transaction limit, and with kUnavailable
-  // once the transaction cannot commit. Long loops must call it: later writes may be ignored.
-  Status CheckSize() const;
+  // once the transaction must start again. Long loops must call it: later writes may be ignored.
+  Status CheckCanCommit() const;
 
  private:
   // Of entry_.now. See ShardClock.
   enum class TimeState : uint8_t { kConfirmed, kProvisional, kUnconfirmed, kRejected };
 
+  Status CheckNotAborted() const;
+  // Requires IsTooLarge().
+  Status MakeSizeError() const;
   bool HasTimeConflict() const {
     return entry_.script && depends_on_time_ && entry_.script->follows_later_transaction;
   }

@@ -1,9 +1,7 @@
 // Sends a SET and a GET for each key every 20 ms through a stock client, without waiting for the
 // earlier ones, until standard input ends. Prints `ok KEY` or `error KEY MESSAGE` for each SET.
 // Arguments: the client, its settings ("default" or "tuned"), the seeds with commas, the keys.
-import { GlideClusterClient, Logger } from "@valkey/valkey-glide";
-import { Cluster } from "ioredis";
-import { createCluster } from "redis";
+import { connectClient } from "./connect.mjs";
 
 const INTERVAL_MS = 20;
 
@@ -20,31 +18,9 @@ const TUNED_SETTINGS = {
   },
 };
 
-const CONNECTORS = {
-  async ioredis(seeds, settings) {
-    const client = new Cluster(seeds, settings).on("error", () => {});
-    await client.ping();
-    return client;
-  },
-  "node-redis"(seeds, settings) {
-    const rootNodes = seeds.map((socket) => ({ socket }));
-    return createCluster({ rootNodes, ...settings })
-      .on("error", () => {})
-      .connect();
-  },
-  glide(addresses, settings) {
-    Logger.init("off");
-    return GlideClusterClient.createClient({ addresses, ...settings });
-  },
-};
-
 const [name, settingsName, seedList, ...keys] = process.argv.slice(2);
-const seeds = seedList.split(",").map((seed) => {
-  const [host, port] = seed.split(":");
-  return { host, port: Number(port) };
-});
 const settings = settingsName === "tuned" ? TUNED_SETTINGS[name] : undefined;
-const client = await CONNECTORS[name](seeds, settings);
+const client = await connectClient(name, seedList, settings);
 
 setInterval(() => {
   for (const key of keys) {

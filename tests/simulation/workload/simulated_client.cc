@@ -63,6 +63,17 @@ Task<bool> SimulatedClient::Connect(const HashTag& tag, bool is_read_only) {
   co_return status.has_value();
 }
 
+Task<bool> SimulatedClient::FollowPrimary() {
+  const std::optional<ShardId> owner = traffic_.cluster().GetView().FindSlotOwner(tag_->slot);
+  if (uses_replicas_ || !owner) co_return true;
+  const ShardRecord& shard = traffic_.cluster().GetShard(*owner);
+  const Member* primary = shard.FindMember(shard.primary);
+  if (primary == nullptr || primary->GetClientEndpoint() == endpoint_) co_return true;
+  Disconnect();
+  redirect_ = primary->GetClientEndpoint();
+  co_return co_await Connect(*tag_, /*is_read_only=*/false);
+}
+
 const HashTag& SimulatedClient::DrawColocatedHashTag() {
   const HashTag& tag = random_.DrawElement(traffic_.hash_tags());
   const bool is_colocated = std::ranges::equal(FindEndpoints(tag.slot), FindEndpoints(tag_->slot));
@@ -195,7 +206,10 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     traffic_.cluster().AddToTrace(reply.text());
     CheckReplyOrder(request, reply);
     const bool is_error = reply.type() == ReplyType::kError;
-    if (is_error && (!has_rejection_ || !reply.text().starts_with("EXECABORT "))) {
+    if (is_error && reply.text().starts_with("EXECABORT ")) {
+      PINKV_CHECK(has_rejection_ || WritesWatchedKey(request), "unexpected {:?}", reply.text());
+      has_rejection_ = true;
+    } else if (is_error) {
       HandleErrorReply(reply.text());
     }
     if (is_error || (request.follows_watch && reply.type() == ReplyType::kNull)) {
@@ -231,6 +245,14 @@ void SimulatedClient::CheckReplyOrder(const ClientRequest& request, ReplyView re
                   (uses_replicas_ && std::ranges::none_of(request.commands, IsWriteCommand)),
               "{} executed {} after it refused an earlier request of the pipeline on slot {}",
               endpoint_.ToString(), command.front(), *slot);
+}
+
+bool SimulatedClient::WritesWatchedKey(const ClientRequest& request) const {
+  return std::ranges::any_of(request.commands, [this](const std::vector<std::string>& command) {
+    return IsWriteCommand(command) && std::ranges::any_of(command, [this](const std::string& word) {
+             return traffic_.watched_keys().contains(word);
+           });
+  });
 }
 
 void SimulatedClient::HandleErrorReply(std::string_view text) {

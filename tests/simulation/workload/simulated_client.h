@@ -31,6 +31,10 @@ class SimulatedClient {
   Task<const HashTag*> WaitForNextHashTag();
   // Selects the connection for Exchange. Returns false if there is none.
   Task<bool> Connect(const HashTag& tag, bool is_read_only);
+  // Replaces the selected connection if etcd names another primary for its slot, as a stock client
+  // does when another request is redirected. A client of replicas stays, because a replica may
+  // have answered its WATCH. Returns false if there is no connection.
+  Task<bool> FollowPrimary();
   // A random hash tag that the slot map assigns to the shard of the connected one. Rarely another.
   const HashTag& DrawColocatedHashTag();
   // Sends `requests` as one pipeline, and calls each completion when its outcome is determined.
@@ -58,6 +62,7 @@ class SimulatedClient {
   Task<Status> CompleteRequests(std::span<const ClientRequest>& remaining);
   // Aborts if `request` was executed although an earlier one of its slot got a retryable error.
   void CheckReplyOrder(const ClientRequest& request, ReplyView reply);
+  bool WritesWatchedKey(const ClientRequest& request) const;
   void HandleErrorReply(std::string_view text);
   void HandleConnectionError(const Error& error);
   void ReportError(std::string_view message);

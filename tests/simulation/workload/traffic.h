@@ -1,6 +1,9 @@
 // What the simulated clients share: their slots, their pacing and their counters.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace pinkv {
@@ -43,6 +46,8 @@ class Traffic {
   const TrafficOptions& options() const { return options_; }
   const std::vector<HashTag>& hash_tags() const { return hash_tags_; }
   TrafficCounters& counters() { return counters_; }
+  // Only a block that writes one of these can be aborted for another connection's watch.
+  std::set<std::string>& watched_keys() { return watched_keys_; }
   // While false, the clients that would read from replicas read from the primaries.
   bool uses_replicas() const { return uses_replicas_; }
   void set_uses_replicas(bool uses_replicas) { uses_replicas_ = uses_replicas; }
@@ -59,6 +64,7 @@ class Traffic {
   TrafficOptions options_;
   std::vector<HashTag> hash_tags_;
   TrafficCounters counters_;
+  std::set<std::string> watched_keys_;
   size_t remaining_burst_size_ = 0;
   bool uses_replicas_ = true;
   bool is_stopped_ = false;

@@ -174,6 +174,45 @@ TEST_F(RequestOrderTest, RedirectCoversThePipelineAfterTheCopyBecomesPrimary) {
   EXPECT_EQ(client.Call("INCR b"), "1");
 }
 
+TEST_F(RequestOrderTest, StalledPipelineIsClosedWhenItsCopyBecomesPrimary) {
+  const Endpoint replica = GetReplica();
+  TestClient writing_client = Connect(replica);
+  TestClient reading_client = Connect(replica);
+  TestClient replica_client = Connect(replica);
+  writing_client.Send("APPEND b first");
+  reading_client.Send("GET b");
+  ASSERT_EQ(replica_client.Call("READONLY"), "OK");
+  replica_client.Send("APPEND b first");
+  simulation_.RunFor(1s);
+  MovePrimary(replica);
+  simulation_.RunFor(1s);
+  for (TestClient* client : {&writing_client, &reading_client, &replica_client}) {
+    EXPECT_THAT(client->Receive(), StartsWith("MOVED"));
+    EXPECT_EQ(client->Call("APPEND b second"), kClosed);
+  }
+  EXPECT_EQ(Connect(replica).Call("GET b"), "nil");
+}
+
+TEST_F(RequestOrderTest, PromotionClosesNoOtherConnection) {
+  const Endpoint replica = GetReplica();
+  TestClient unused_client = Connect(replica);
+  TestClient other_shard_client = Connect(replica);
+  TestClient queuing_client = Connect(replica);
+  TestClient busy_client = Connect(replica);
+  ASSERT_THAT(other_shard_client.Call("INCR a"), StartsWith("MOVED"));
+  ASSERT_THAT(queuing_client.CallPipeline({"INCR b", "MULTI"}),
+              ElementsAre(StartsWith("MOVED"), "OK"));
+  ASSERT_THAT(busy_client.Call("INCR b"), StartsWith("MOVED"));
+  simulation_.RunFor(1s);
+  ASSERT_EQ(busy_client.Call("PING"), "PONG");
+  MovePrimary(replica);
+  simulation_.RunFor(1s);
+  ASSERT_EQ(queuing_client.Call("DISCARD"), "OK");
+  for (TestClient* client : {&unused_client, &other_shard_client, &queuing_client, &busy_client}) {
+    EXPECT_EQ(client->Call("SET b 1"), "OK");
+  }
+}
+
 TEST_F(RequestOrderTest, RedirectIsSentAtOnceAndExpiresOnABusyConnection) {
   const Endpoint replica = GetReplica();
   TestClient client = Connect(replica);

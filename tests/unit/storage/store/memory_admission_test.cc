@@ -206,7 +206,7 @@ TEST_F(MemoryAdmissionTest, BookkeepingDoesNotRefuseALoneTransaction) {
   for (size_t index = 0; index < kMaxTransactionBytes / (kValueBytes + 32); ++index) {
     writer->Put(writer.key, {}, value);
   }
-  EXPECT_TRUE(writer->CheckSize());
+  EXPECT_TRUE(writer->CheckCanCommit());
   EXPECT_GT(quota.used_bytes(), quota.limit_bytes());
 }
 

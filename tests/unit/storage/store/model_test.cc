@@ -66,7 +66,7 @@ class RandomTransaction {
     for (uint64_t count = 1 + random_.DrawBelow(4); count > 0; --count) {
       if (random_.DrawBool(0.2))
         co_await transaction_.runtime().Sleep(random_.DrawDuration(0ms, 2ms));
-      CO_RETURN_IF_ERROR(transaction_.CheckSize());
+      CO_RETURN_IF_ERROR(transaction_.CheckCanCommit());
       const size_t index = random_.DrawBelow(2);
       if (mode_ == TransactionMode::kReadWrite && random_.DrawBool(0.7)) {
         Write(index);
@@ -92,7 +92,7 @@ class RandomTransaction {
 
   Task<Status> CheckContent(size_t index) {
     const auto content = co_await ReadContent(transaction_, keys_[index]);
-    CO_RETURN_IF_ERROR(transaction_.CheckSize());
+    CO_RETURN_IF_ERROR(transaction_.CheckCanCommit());
     CO_RETURN_IF_ERROR(content);
     EXPECT_EQ(*content, expected_[index]) << names_[index];
     co_return Status{};

@@ -74,7 +74,7 @@ TEST_F(TransactionTest, OversizedTransactionHasNoEffect) {
   const std::string value(kMaxValueBytes, 'v');
   KeyTransaction writer(store(), "key");
   ASSERT_TRUE(writer->TryBegin());
-  while (writer->CheckSize()) writer->Put(writer.key, {}, value);
+  while (writer->CheckCanCommit()) writer->Put(writer.key, {}, value);
   EXPECT_EQ(GetErrorCode(writer->Commit()), ErrorCode::kLimitExceeded);
   EXPECT_EQ(GetString(primary(), "key"), std::nullopt);
 }

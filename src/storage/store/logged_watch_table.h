@@ -1,0 +1,78 @@
+// The watches that are open as of the applied log, on every copy. They outlive their connections,
+// so that a block which a client sends without its WATCH can be aborted. See
+// journal/bug-291-block-is-repeated-without-its-watch.md.
+//
+// Only a primary knows which watches still have their connection on it. Every other one is
+// abandoned: its client may send the block on any connection.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/store/logged_watch.h"
+#include "storage/store/watch_table.h"
+
+namespace pinkv {
+
+class LoggedWatchTable {
+ public:
+  explicit LoggedWatchTable(Executor& executor) : executor_(executor) {}
+
+  // ---- The state that follows from the log
+
+  bool empty() const { return entries_.empty(); }
+  // An upper bound for the encoding of ListWatches.
+  uint64_t size_bytes() const { return size_bytes_; }
+  // Nullopt if there are none.
+  std::optional<std::vector<LoggedWatch>> ListWatches() const;
+
+  void ApplyUpdate(SlotId slot, const WatchUpdate& update);
+  void MarkModified(ObjectId id) { objects_.MarkModified(id); }
+  // The data of `slots` is removed. That modifies the watches of `owned_slots`, and ends the
+  // others.
+  void ClearSlots(const SlotSet& slots, const SlotSet& owned_slots);
+  void Clear() { ClearSlots(SlotSet::All(), {}); }
+  // Adds those of a checkpoint's `watches` that are in `slots`.
+  void AddWatches(const std::optional<std::vector<LoggedWatch>>& watches, const SlotSet& slots);
+
+  // ---- The state of this copy alone
+
+  // Precedes the first record of a watch whose connection is on this copy.
+  void Attach(LoggedWatchId id) { attached_.insert(id); }
+  void Abandon(LoggedWatchId id);
+  // For a change of the role. It also resets every age.
+  void AbandonAll();
+  bool HasAbandonedWatches(SlotId slot) const {
+    const auto first = abandoned_ages_.lower_bound({slot, 0});
+    return first != abandoned_ages_.end() && first->first.slot == slot;
+  }
+  // Whether `predicate` holds for an abandoned watch of that host in `slot`.
+  bool HasAbandonedWatch(SlotId slot, uint64_t host_hash,
+                         absl::FunctionRef<bool(const LoggedWatch&)> predicate);
+  // The abandoned watches, each with an age that starts at 0 and that the caller maintains.
+  absl::btree_map<LoggedWatchId, int>& abandoned_ages() { return abandoned_ages_; }
+
+ private:
+  struct Entry {
+    LoggedWatch watch;  // `is_modified` is current only in `watcher`.
+    std::unique_ptr<Watcher> watcher;
+  };
+  using EntryMap = absl::btree_map<LoggedWatchId, Entry>;
+
+  void AddWatch(const LoggedWatch& watch);
+  EntryMap::iterator RemoveEntry(EntryMap::iterator entry);
+
+  Executor& executor_;
+  WatchTable objects_;
+  EntryMap entries_;
+  uint64_t size_bytes_ = 0;
+  absl::btree_set<LoggedWatchId> attached_;
+  absl::btree_map<LoggedWatchId, int> abandoned_ages_;  // The entries that are not attached.
+};
+
+}  // namespace pinkv

@@ -1,0 +1,38 @@
+// Appends the records of watches, and ends the abandoned ones after a time. Runs on the primary.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/store/log_writer.h"
+#include "storage/store/logged_watch.h"
+
+namespace pinkv {
+
+// At least this long after a watch has lost its connection, its primary or its shard.
+inline constexpr Duration kAbandonedWatchLifetime = 60s;
+// Every checkpoint holds the watches. This is room for about 70,000 with one key each.
+inline constexpr uint64_t kMaxLoggedWatchBytes = 4 * kMiB;
+
+class WatchLogger {
+ public:
+  WatchLogger(StoreCore& core, LogWriter& writer);
+
+  // Requires a writing store that has access to the slot. Without `keys`, the watch covers the
+  // slot. Returns the address at which it is applied, or fails with kLimitExceeded.
+  Result<LogAddress> AddKeys(LoggedWatchId id, uint64_t host_hash, std::span<const Key> keys);
+  // Has no effect unless the store is writing.
+  void EndWatch(LoggedWatchId id);
+
+ private:
+  Task<> Run();
+  void EndOldWatches();
+  LogAddress AppendUpdate(SlotId slot, const WatchUpdate& update);
+
+  StoreCore& core_;
+  LogWriter& writer_;
+  std::vector<LoggedWatchId> deferred_ends_;  // Their slots were held.
+  TaskScope scope_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,85 @@
+"""A check-and-set of a stock client never overwrites a newer write, wherever it sends its block."""
+
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness import compute_slot, wait_until
+
+CLIENT_DIRECTORY = Path(__file__).parent / "outage_clients"
+
+
+@contextmanager
+def run_watcher(name, seeds, key):
+    """Yields a function that runs one step of watcher.mjs and returns its result."""
+    if name == "redis-py":
+        program = [sys.executable, CLIENT_DIRECTORY / "watcher.py"]
+    else:
+        program = ["node", CLIENT_DIRECTORY / "watcher.mjs"]
+        if not (CLIENT_DIRECTORY / "node_modules").exists():
+            subprocess.run(["npm", "ci"], cwd=CLIENT_DIRECTORY, check=True)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*program, name, ",".join(seeds), key], text=True, **pipes) as process:
+
+        def run_step(step):
+            print(step, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        yield run_step
+
+
+def fail_over(cluster, key):
+    shard = cluster.find_shard(compute_slot(key))
+    cluster.run_admin_command("failover", "--shard", shard, "--wait")
+    cluster.wait_until_healthy()
+
+
+def migrate_key(cluster, key):
+    slot = compute_slot(key)
+    cluster.migrate_slots(slot, 1 - cluster.find_shard(slot))
+
+
+def close_connections(cluster, key):
+    with cluster.connect_to_primary(key) as connection:
+        connection.execute_command("CLIENT", "KILL", "TYPE", "normal")
+
+
+def crash_primary(cluster, key):
+    shard = cluster.find_shard(compute_slot(key))
+    node = cluster.get_primary(shard)["node"]
+    cluster.kill_node(node)
+    cluster.start_node(node)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize(
+    "name", ["ioredis", "node-redis", "glide", pytest.param("redis-py", marks=pytest.mark.conda)]
+)
+def test_block_does_not_overwrite_a_newer_write(cluster, name):
+    results = {}
+    for event, next_step in [
+        (fail_over, "get"),
+        (fail_over, "write-other"),
+        (migrate_key, "get"),
+        (close_connections, "write-other"),
+        (crash_primary, "write-other"),
+    ]:
+        key = f"{event.__name__}-{next_step}"
+        with cluster.create_client() as client:
+            client.execute_command("SET", key, "initial")
+        with run_watcher(name, cluster.get_seeds(), key) as run_step:
+            assert run_step("watch") == "ok"
+            event(cluster, key)
+            wait_until(lambda step=next_step: run_step(step) == "ok", "the client is served")
+            with cluster.create_client() as client:
+                client.execute_command("SET", key, "newer")
+                results[key] = (run_step("exec"), client.execute_command("GET", key))
+    print(results)
+
+    for key, (result, value) in results.items():
+        assert value == b"newer", key
+        assert result == "aborted" or "Transaction discarded" in result, key
+    assert results["fail_over-get"][0] == "aborted"
