@@ -249,9 +249,12 @@ ClusterOptions MakeSmallLogOptions() {
 TEST(RangeLossScenario, OnlyDestroyedEntriesAreLostAndTheirFileIsKept) {
   RangeLossScenario scenario("destroyed entries", 2000);
   SimulatedNode& node = *scenario.ListCopyNodes().front();
-  const std::string path = scenario.LocateEntry(node, "100").first;
-  scenario.DestroyEntries(scenario.ListCopyNodes(), {"100"});
+  const auto [path, bytes] = scenario.LocateEntry(node, "100");
+  // The scrubber may start the repair as soon as the node restarts.
+  scenario.DestroyBytes(node, path, bytes);
   const std::string damaged_content = node.disk().ReadFile(path).value();
+  scenario.DestroyBytes(node, path, bytes);  // Flips the same bits back.
+  scenario.DestroyEntries(scenario.ListCopyNodes(), {"100"});
   scenario.RepairAllCopies();
   scenario.ExpectLostFields({"100"});
   EXPECT_FALSE(node.disk().Exists(path));
