@@ -1,6 +1,7 @@
 """The unsalted files of version 0.3.0: a lost disk write in them, and their conversion."""
 
 import ctypes
+import io
 import re
 import shutil
 
@@ -21,6 +22,8 @@ OUTDATED_VALUE, CURRENT_VALUE = make_value(500, 1), make_value(500, 2)
 # The kind, flags and slot of a record, and the sizes of its key and value.
 HEADER_BYTES = 7
 CHECKSUM_BYTES = 4
+BLOCK_BYTES = 4096
+SALTED_DIRECTORY_MARKER = 16_385
 
 
 @pytest.fixture(autouse=True)
@@ -64,6 +67,22 @@ def lose_write(node_directory):
         file.seek(record_offset - CHECKSUM_BYTES)
         file.write(checksum.to_bytes(CHECKSUM_BYTES, "little", signed=True) + record)
     flip_bit(path, offset + len(CURRENT_VALUE) + 8)
+
+
+def read_varint(stream):
+    [byte] = stream.read(1)
+    return byte if byte < 128 else byte - 128 + 128 * read_varint(stream)
+
+
+def find_first_index(content):
+    """Returns the tag of the first section of a salted file whose directory takes one block."""
+    directory = io.BytesIO(content[-BLOCK_BYTES:])
+    assert read_varint(directory) == SALTED_DIRECTORY_MARKER
+    directory.read(4)  # The salt.
+    read_varint(directory)  # The section count.
+    directory.read(2)  # The slot.
+    read_varint(directory)  # The section size.
+    return read_varint(directory)
 
 
 def convert_files(cluster):
@@ -112,3 +131,21 @@ def test_converted_files_have_all_data_and_the_counts_of_lost_collections(stoppe
     with pytest.raises(ReplyError, match="data loss"):
         client.execute_command("HGETALL", "{small}hash")
     assert client.execute_command("HLEN", "{small}hash") == 4
+
+
+def test_damage_in_and_before_an_index_closes_no_converted_copy(stopped_cluster):
+    cluster = stopped_cluster
+    convert_files(cluster)
+    paths = list((cluster.directory / "n1").glob("shard-*/*.range"))
+    assert paths
+    for path in paths:
+        content = bytearray(path.read_bytes())
+        index_offset = find_first_index(content)
+        for offset in range(max(0, index_offset - 1200), index_offset + 8):
+            content[offset] ^= 1
+        path.write_bytes(content)
+    cluster.start_cluster()
+    cluster.run_admin_command("verify")
+    assert_data(cluster.create_client())
+    assert not list(cluster.directory.glob("n*/shard-*.damaged"))
+    assert not any(path.exists() for path in paths), "a damaged file was not replaced"
