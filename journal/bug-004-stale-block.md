@@ -90,3 +90,8 @@ chunk with an index replaces the copy, unless the file has an index copy.
 `LastUnsaltedRecordIsUsedOnlyIfItsChunkCanBeRestored` and
 `OutdatedValueIndexBesideDamageIsNotLoadedAtTheFirstStart`, and `test_released_damage.py` on the
 data of 0.3.0.
+
+**Without the second fix.** The patches `trust-single-unverified-record` and `trust-index-beside-damage`
+in `tests/mutations` restore the old rules. The first fails both record scenarios and
+`OutdatedDataBesideDamageIsNotTheLastResort`, and the second fails the index scenario. Accepting any
+damaged block as the explanation fails three cases of `OutdatedIndexTest`.
