@@ -192,6 +192,14 @@ void ClusterView::RebuildSlotOwners() {
   slot_owners = std::move(owners);
 }
 
+Task<Result<ClusterView>> FetchClusterView(MetadataStore& metadata) {
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
+                      co_await metadata.List(std::string(kMetadataPrefix)));
+  ClusterView view{.revision = snapshot.revision};
+  view.ApplyChanges(snapshot.entries);
+  co_return view;
+}
+
 // A broken watch is always followed by a new listing, which also covers a compacted revision.
 Task<> WatchCluster(Runtime& runtime, MetadataStore& metadata,
                     std::function<void(std::shared_ptr<const ClusterView>)> publish) {

@@ -100,6 +100,9 @@ class ClusterViewCache {
   Notifier changed_;
 };
 
+// Linearizable. It lists every record, so it is for rare decisions.
+Task<Result<ClusterView>> FetchClusterView(MetadataStore& metadata);
+
 // Lists and watches the records, and calls `publish` with each new view. Never returns.
 Task<> WatchCluster(Runtime& runtime, MetadataStore& metadata,
                     std::function<void(std::shared_ptr<const ClusterView>)> publish);

@@ -63,7 +63,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint, zone, is_retired,
                                                 is_down, is_lost, format_level, is_stopping,
                                                 is_disk_low, is_disk_full, secret_proof,
-                                                is_disk_failed, is_overloaded)
+                                                is_disk_failed, is_overloaded, lost_copies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reservation, epoch, election_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)

@@ -70,6 +70,8 @@ struct NodeRecord {
   std::string secret_proof;     // See admin/secret_proof.h. Releases before 0.3 wrote none.
   bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
+  // The copies on the disk that an operator has declared lost. See admin/disk_loss.h.
+  std::vector<CopyId> lost_copies{};
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -8,8 +8,10 @@
 #include <span>
 
 #include "cluster/migration/slot_exporter.h"
+#include "cluster/placement/copy_moves.h"
 #include "node/admin/cluster_status.h"
 #include "node/admin/copy_verifier.h"
+#include "node/admin/disk_loss.h"
 #include "node/admin/full_disk_handover.h"
 #include "node/admin/loss_acceptance.h"
 #include "node/admin/node_activity.h"
@@ -171,6 +173,16 @@ Reply HandleDrainNode(AdminContext& context, Parameters parameters) {
   co_return co_await FormatOperation(context, co_await RequestDrain(context.loop, parameters[0]));
 }
 
+// The declaration holds even if no other node can take the copies, so that is no error.
+Reply HandleDiskLost(AdminContext& context, Parameters parameters) {
+  const std::string& node = parameters[0];
+  CO_ASSIGN_OR_RETURN(const size_t copy_count, co_await DeclareDiskLost(context.loop, node));
+  const OperationRecord drain = co_await PrepareDrain(context.loop, node);
+  const Status status = CheckDrain(*context.loop.cluster.view(), drain);
+  co_return FormatJson(
+      {{"copy_count", copy_count}, {"drain_error", status ? "" : status.error().message}});
+}
+
 Reply HandleAddShard(AdminContext& context, Parameters /*parameters*/) {
   co_return co_await FormatOperation(context, co_await RequestShardAddition(context.loop));
 }
@@ -318,6 +330,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},
     {"failover", "FAILOVER SHARD [NODE]", 1, 2, HandleFailover},
     {"drain-node", "DRAIN-NODE NAME", 1, 1, HandleDrainNode},
+    {"disk-lost", "DISK-LOST NAME", 1, 1, HandleDiskLost},
     {"add-shard", "ADD-SHARD", 0, 0, HandleAddShard},
     {"remove-shard", "REMOVE-SHARD SHARD", 1, 1, HandleResharding},
     {"rebalance", "REBALANCE", 0, 0, HandleResharding},

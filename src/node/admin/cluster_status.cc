@@ -174,6 +174,7 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
                  {"zone", node.zone},
                  {"retired", node.is_retired},
                  {"lost", node.is_lost},
+                 {"disk_lost", !node.lost_copies.empty()},
                  {"disk_low", node.is_disk_low},
                  {"disk_full", node.is_disk_full},
                  {"up", report.has_value()},

@@ -100,6 +100,15 @@ Task<Result<OperationRecord>> StoreOperation(NodeLoop& loop, OperationRecord ope
   co_return operation;
 }
 
+Task<OperationRecord> PrepareDrain(NodeLoop& loop, std::string node) {
+  const auto view = loop.cluster.view();
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  co_return OperationRecord{.type = OperationType::kDrainNode,
+                            .source_node = std::move(node),
+                            .excluded_nodes = ListUnreachableNodes(reports)};
+}
+
 Task<Result<OperationRecord>> RequestDrain(NodeLoop& loop, std::string node) {
   const auto view = loop.cluster.view();
   CO_RETURN_IF_ERROR(CheckNodeExists(*view, node));
@@ -108,11 +117,7 @@ Task<Result<OperationRecord>> RequestDrain(NodeLoop& loop, std::string node) {
     if (other.type == OperationType::kDrainNode && !other.IsFinished() && other.source_node == node)
       co_return other;
   }
-  const NodeReports reports =
-      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
-  OperationRecord drain{.type = OperationType::kDrainNode,
-                        .source_node = node,
-                        .excluded_nodes = ListUnreachableNodes(reports)};
+  OperationRecord drain = co_await PrepareDrain(loop, std::move(node));
   CO_RETURN_IF_ERROR(CheckDrain(*view, drain));
   co_return co_await StoreOperation(loop, std::move(drain));
 }

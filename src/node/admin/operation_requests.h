@@ -16,6 +16,8 @@ Result<SlotSet> ParseSlots(std::string_view text);
 Result<ShardId> ParseShardId(const ClusterView& view, std::string_view text);
 
 std::vector<std::string> ListUnreachableNodes(const NodeReports& reports);
+// The drain that RequestDrain would check and store.
+Task<OperationRecord> PrepareDrain(NodeLoop& loop, std::string node);
 
 // Each returns the stored operation.
 Task<Result<OperationRecord>> StoreOperation(NodeLoop& loop, OperationRecord operation);

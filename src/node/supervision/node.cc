@@ -163,7 +163,7 @@ Task<Status> Node::ExchangeRollbackReports() {
 Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const Revision revision,
-                      co_await RegisterNode(loop, directory_.cluster_id()));
+                      co_await RegisterNode(loop, directory_.cluster_id(), contents));
   if (const Status status =
           co_await CheckEtcdNotRestored(loop.runtime, *loop.metadata, state_.options.data_directory,
                                         directory_.cluster_id() != 0);

@@ -1,6 +1,9 @@
 #include "node/supervision/node_registration.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
+#include "node/admin/disk_loss.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secret_proof.h"
 #include "node/supervision/old_release_exclusion.h"
@@ -18,10 +21,7 @@ constexpr Duration kSecretProofDelay = 2s;
 Task<Status> CheckClusterSecret(NodeLoop& loop) {
   const MonotonicTime deadline = loop.runtime.Now() + kSecretProofDelay;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
-                        co_await loop.metadata->List(std::string(kMetadataPrefix)));
-    ClusterView view;
-    view.ApplyChanges(snapshot.entries);
+    CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
     if (view.placements.empty()) co_return {};
     Status status = CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
     if (status || loop.runtime.Now() >= deadline) co_return status;
@@ -54,7 +54,33 @@ Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, uint64_t bound
                       info.name, address, report.error());
 }
 
-Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id) {
+bool ContainsCopy(const DataDirectoryContents& contents, ShardId shard, CopyId copy) {
+  const auto live = contents.copies.find(shard);
+  return (live != contents.copies.end() && live->second.id == copy) ||
+         std::ranges::count(contents.retained_copies, copy, &CopyDirectory::id) > 0;
+}
+
+// The silent holder of the name may be paused. This node's new copies would supersede its intact
+// ones, and the seal rule would count that disk as the one that a shard may lose.
+Task<Status> CheckDiskIsNotExpected(NodeLoop& loop, NodeRecord stored,
+                                    const DataDirectoryContents& contents) {
+  CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
+  const auto expected_copies = ListExpectedCopies(view, stored);
+  const auto is_present = [&](const auto& entry) {
+    return ContainsCopy(contents, entry.first, entry.second);
+  };
+  if (expected_copies.empty() || std::ranges::any_of(expected_copies, is_present)) co_return {};
+  co_return MakeError(
+      ErrorCode::kAlreadyExists,
+      "the name {0:?} is registered at {1} with {2} copies, of which {3} has none; start this node "
+      "under a new name, or run `pinkv drain-node {0} --disk-lost` first if that disk will never "
+      "return",
+      stored.name, stored.seed_endpoint.ToString(), expected_copies.size(),
+      loop.node.options.data_directory);
+}
+
+Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id,
+                                           const DataDirectoryContents& contents) {
   CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*loop.metadata, ClusterRecord{}));
   const bool is_initialized = cluster.revision != 0;
   CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
@@ -73,6 +99,7 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   record.is_lost = stored.record.is_lost;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
     CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
+    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotExpected(loop, stored.record, contents));
   }
   if (is_initialized) CO_RETURN_IF_ERROR(co_await ExcludeOldReleases(loop, cluster));
   if (stored.revision != 0 && stored.record == record) co_return stored.revision;
@@ -93,10 +120,11 @@ Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterReco
                    cluster ? fmt::format("cluster {}", cluster->cluster_id) : "no cluster");
 }
 
-Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id) {
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id,
+                                    const DataDirectoryContents& contents) {
   MonotonicTime next_warning_time = loop.runtime.Now();
   while (true) {
-    Result<Revision> revision = co_await AttemptRegistration(loop, bound_cluster_id);
+    Result<Revision> revision = co_await AttemptRegistration(loop, bound_cluster_id, contents);
     if (revision || !IsTransient(revision.error().code)) co_return revision;
     if (loop.runtime.Now() >= next_warning_time) {
       LogWarning("cannot register the node, retrying: {}", revision.error());

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "node/loops/node_loop.h"
+#include "node/supervision/data_directory.h"
 
 namespace pinkv {
 
@@ -13,8 +14,10 @@ Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterReco
 
 // Writes the NodeRecord, retrying while etcd is unreachable, and returns its revision. Fails if
 // CheckClusterId does, if a node with this name is running at another address, or if the data
-// directory is new and the node lacks the cluster's secret.
-Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id);
+// directory is new and the node lacks the cluster's secret. Also fails if the name is registered at
+// another address with copies that are neither in `contents` nor declared lost.
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id,
+                                    const DataDirectoryContents& contents);
 
 // Fails once another process has registered this node's name after `revision`. Never succeeds.
 Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision);

@@ -16,6 +16,7 @@ struct AdminArguments {
   std::string node_name;
   std::string operation_id;
   bool is_dry_run = false;
+  bool is_disk_lost = false;
   bool waits = false;
   bool waits_for_failover = true;
 };
@@ -108,9 +109,11 @@ void DefineOperationCommands(CommandRegistry& registry, AdminArguments& argument
 void DefinePlacementCommands(CommandRegistry& registry, AdminArguments& arguments) {
   CLI::App& drain = registry.AddAdminCommand(
       "drain-node", "Move all copies of a node to the other nodes", [&](ClusterClient& client) {
-        return RunOperation(client, {"drain-node", arguments.node_name}, arguments.waits);
+        return RunDrain(client, arguments.node_name, arguments.is_disk_lost, arguments.waits);
       });
   drain.add_option("NAME", arguments.node_name, "Node to drain; it may be down")->required();
+  drain.add_flag("--disk-lost", arguments.is_disk_lost,
+                 "Declare that the node's disk will never return, which frees its name");
 
   CLI::App& add = registry.AddAdminCommand(
       "add-shard", "Create a shard without slots",

@@ -29,6 +29,15 @@ struct OperationProgress {
   uint64_t bytes_total = 0;
 };
 
+struct DiskLossReply {
+  size_t copy_count = 0;
+  std::string drain_error;  // Empty if a drain can start.
+};
+
+void from_json(const Json& input, DiskLossReply& reply) {
+  reply = {input.at("copy_count"), input.at("drain_error")};
+}
+
 // Rewrites one line on a terminal. Otherwise prints a line every two seconds.
 class ProgressLine {
  public:
@@ -171,6 +180,23 @@ Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> comman
             FormatDuration(client.runtime().Now() - start_time),
             progress.bytes_total > 0 ? " and moved " + FormatSize(progress.bytes_total) : "");
   co_return {};
+}
+
+Task<Status> RunDrain(ClusterClient& client, std::string node, bool is_disk_lost, bool waits) {
+  if (is_disk_lost) {
+    CO_ASSIGN_OR_RETURN(const std::string reply, MarkUnknownOutcome(co_await client.Call(
+                                                     {"disk-lost", node}, kCommandTimeout)));
+    CO_ASSIGN_OR_RETURN(const auto declaration, ParseJson<DiskLossReply>(reply));
+    PrintText(stdout, "Declared the disk of {} lost, with {} copies.\n", node,
+              declaration.copy_count);
+    if (!declaration.drain_error.empty()) {
+      PrintText(stdout,
+                "No drain was started: {}. Or start a node named {} with an empty directory.\n",
+                declaration.drain_error, node);
+      co_return {};
+    }
+  }
+  co_return co_await RunOperation(client, {"drain-node", node}, waits);
 }
 
 Task<Status> PrintRebalancePlan(ClusterClient& client) {

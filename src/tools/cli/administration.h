@@ -16,6 +16,8 @@ Task<Status> PrintStatus(ClusterClient& client, StatusFormat format);
 // fails unless it succeeds.
 Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> command, bool waits);
 
+// With `is_disk_lost`, first declares that, and succeeds even if no node can take the copies.
+Task<Status> RunDrain(ClusterClient& client, std::string node, bool is_disk_lost, bool waits);
 Task<Status> PrintRebalancePlan(ClusterClient& client);
 Task<Status> RunCancellation(ClusterClient& client, std::string operation_id);
 // An empty `source_node` means any. With `waits`, returns when the shard serves again.

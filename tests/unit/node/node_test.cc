@@ -328,11 +328,75 @@ TEST_F(NodeTest, OnlyOneProcessKeepsAName) {
   EXPECT_THAT(WaitForExit("spare").error().message, HasSubstr("already running at n2:7000"));
 
   machines_["n2"]->Pause();
+  ASSERT_TRUE(CallAdmin({"disk-lost", "n2"}));
   StartNode("spare", "n2");
   simulation_.RunFor(5s);
   ExpectIntactData();
   machines_["n2"]->Resume();
   EXPECT_THAT(WaitForExit("n2").error().message, HasSubstr("spare:7000 has taken over"));
+}
+
+TEST_F(NodeTest, EmptyDirectoryTakesASilentNodesNameOnlyOnceNoShardListsIt) {
+  machines_["spare"] = &simulation_.AddMachine("spare");
+  const auto expect_refusal = [&] {
+    StartNode("spare", "n2");
+    EXPECT_THAT(WaitForExit("spare").error().message, HasSubstr("drain-node n2 --disk-lost"));
+  };
+  machines_["n2"]->Pause();
+  expect_refusal();
+  // The drain retires the node at once, but cannot finish.
+  machines_["n4"]->disk().Stall(20s);
+  ASSERT_TRUE(CallAdmin({"drain-node", "n2"}, "n1"));
+  expect_refusal();
+  ASSERT_TRUE(WaitUntil([&] { return GetCopyStatus("n2").is_null(); }));
+  StartNode("spare", "n2");
+  EXPECT_TRUE(WaitUntil([&] { return GetStatus()["nodes"][1]["address"] == "spare:7000"; }));
+}
+
+TEST_F(NodeTest, DeclarationOfALostDiskEndsWithTheNextProcessThatHasTheName) {
+  const auto is_declared = [&] { return GetStatus()["nodes"][1]["disk_lost"] == true; };
+  EXPECT_THAT(CallAdmin({"disk-lost", "n2"}).error().message, HasSubstr("is running at n2:7000"));
+  EXPECT_THAT(CallAdmin({"disk-lost", "n9"}).error().message, HasSubstr("no node named"));
+
+  machines_["n2"]->Pause();
+  ASSERT_TRUE(CallAdmin({"disk-lost", "n2"}));
+  ASSERT_TRUE(WaitUntil(is_declared));
+  machines_["n2"]->Resume();
+  ASSERT_TRUE(WaitUntil([&] { return !is_declared(); }));
+
+  KillNode("n2");
+  ASSERT_TRUE(CallAdmin({"disk-lost", "n2"}));
+  for (const char* host : {"first", "second"}) machines_[host] = &simulation_.AddMachine(host);
+  StartNode("first", "n2");
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_FALSE(is_declared());
+  machines_["first"]->Pause();
+  StartNode("second", "n2");
+  EXPECT_THAT(WaitForExit("second").error().message, HasSubstr("registered at first:7000"));
+}
+
+TEST_F(NodeTest, OnlyTheCurrentDiskOfANameChangesItsAddress) {
+  const auto move_disk = [&](const std::string& from, const std::string& to) {
+    machines_[to] = &simulation_.AddMachine(to);
+    machines_[to]->disk().RestoreSnapshot(machines_[from]->disk().TakeSnapshot());
+    StartNode(to, "n2");
+  };
+  const Json copy_id = GetCopyStatus("n2")["id"];
+  KillNode("n2");
+  move_disk("n2", "moved");
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(GetCopyStatus("n2")["id"], copy_id);
+
+  KillNode("moved");
+  machines_["moved"]->disk().Wipe();
+  StartNode("moved", "n2");
+  ASSERT_TRUE(WaitUntil([&] {
+    const Json status = GetStatus();
+    return status["healthy"] == true && status["shards"][0]["copies"].size() == kCopiesPerShard;
+  }));
+  machines_["moved"]->Pause();
+  move_disk("n2", "outdated");
+  EXPECT_THAT(WaitForExit("outdated").error().message, HasSubstr("/data has none"));
 }
 
 TEST_F(NodeTest, HandsOverItsPrimaryRoleBeforeItStops) {

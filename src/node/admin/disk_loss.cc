@@ -1,0 +1,68 @@
+#include "node/admin/disk_loss.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "node/admin/node_report.h"
+
+namespace pinkv {
+namespace {
+
+// Other nodes set the flags of a node that is down.
+constexpr int kMaxDeclarationAttempts = 5;
+
+Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name) {
+  // A stale view could omit a copy, or name the address from before a restart.
+  CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
+  if (!view.nodes.contains(name)) {
+    co_return MakeError(ErrorCode::kNotFound, "no node named {:?} is registered", name);
+  }
+  if (!view.IsFormatLevel5Enabled()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a disk can be declared lost only once every node has format level {}; "
+                        "drain or replace {} without --disk-lost",
+                        kVersion05FormatLevel, name);
+  }
+  auto [node, revision] = view.nodes.at(name);
+  if (co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials())) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "node {} is running at {}, so its disk is not lost; drain it without "
+                        "--disk-lost, or stop it first",
+                        name, node.seed_endpoint.ToString());
+  }
+  const auto copies = ListExpectedCopies(view, node);
+  if (copies.empty()) co_return node.lost_copies.size();
+  for (const auto& [shard, copy] : copies) node.lost_copies.push_back(copy);
+  CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, node, revision));
+  LogWarning("an operator has declared the disk of node {} lost, with {} copies", name,
+             node.lost_copies.size());
+  co_return node.lost_copies.size();
+}
+
+}  // namespace
+
+std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& view,
+                                                           const NodeRecord& node) {
+  std::vector<std::pair<ShardId, CopyId>> copies;
+  for (const auto& [id, shard] : view.shards) {
+    for (const Member& member : shard.record.members) {
+      if (member.node == node.name && std::ranges::count(node.lost_copies, member.copy) == 0) {
+        copies.emplace_back(id, member.copy);
+      }
+    }
+  }
+  return copies;
+}
+
+Task<Result<size_t>> DeclareDiskLost(NodeLoop& loop, std::string name) {
+  for (int attempt = 1;; ++attempt) {
+    Result<size_t> copy_count = co_await AttemptDeclaration(loop, name);
+    if (copy_count || copy_count.error().code != ErrorCode::kConflict ||
+        attempt == kMaxDeclarationAttempts) {
+      co_return copy_count;
+    }
+  }
+}
+
+}  // namespace pinkv
