@@ -17,10 +17,14 @@ NodeLocation GetLocation(const NodeRecord& node) {
 }
 
 NodeLocation GetLocation(const ClusterView& view, const Member& member) {
-  const auto node = view.nodes.find(member.node);
-  NodeLocation location = node == view.nodes.end() ? NodeLocation{.node = member.node}
-                                                   : GetLocation(node->second.record);
-  location.address = member.host;
+  return GetLocation(view, member.node, member.host);
+}
+
+NodeLocation GetLocation(const ClusterView& view, const std::string& node, std::string_view address) {
+  const auto entry = view.nodes.find(node);
+  NodeLocation location =
+      entry == view.nodes.end() ? NodeLocation{.node = node} : GetLocation(entry->second.record);
+  location.address = address;
   return location;
 }
 

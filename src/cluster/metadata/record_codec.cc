@@ -64,6 +64,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_down, is_lost, format_level, is_stopping,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies)
+
+// An array, because every listing of the prefix includes all reservations.
+void to_json(Json& output, const PortReservation& reservation) {
+  output = {reservation.client_port, reservation.shard, reservation.seed_port};
+}
+void from_json(const Json& input, PortReservation& reservation) {
+  reservation = {input.at(0), input.at(1), input.at(2)};
+}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortRecord, name, reservations)
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reservation, epoch, election_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)
@@ -171,6 +181,7 @@ Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
 PINKV_INSTANTIATE_CODEC(ClusterRecord);
 PINKV_INSTANTIATE_CODEC(OperationCounterRecord);
 PINKV_INSTANTIATE_CODEC(NodeRecord);
+PINKV_INSTANTIATE_CODEC(PortRecord);
 PINKV_INSTANTIATE_CODEC(ShardRecord);
 PINKV_INSTANTIATE_CODEC(PlacementRecord);
 PINKV_INSTANTIATE_CODEC(RoutingRecord);

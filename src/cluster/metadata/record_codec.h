@@ -26,6 +26,8 @@ inline constexpr std::string_view kKeyPrefix<OperationCounterRecord> = "/pinkv/o
 template <>
 inline constexpr std::string_view kKeyPrefix<NodeRecord> = "/pinkv/nodes/";
 template <>
+inline constexpr std::string_view kKeyPrefix<PortRecord> = "/pinkv/ports/";
+template <>
 inline constexpr std::string_view kKeyPrefix<ShardRecord> = "/pinkv/shards/";
 template <>
 inline constexpr std::string_view kKeyPrefix<PlacementRecord> = "/pinkv/placements/";

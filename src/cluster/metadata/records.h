@@ -76,6 +76,22 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
 };
 
+// The pair of ports from `client_port` serves only `shard`, for the node with `seed_port`.
+struct PortReservation {
+  uint16_t client_port = 0;
+  ShardId shard;
+  uint16_t seed_port = 0;
+
+  auto operator<=>(const PortReservation&) const = default;
+};
+
+// The reservations in one block of an address's ports. It only grows, and no view contains it. See
+// metadata/port_reservations.h.
+struct PortRecord {
+  std::string name;  // "ADDRESS/FIRST_PORT".
+  std::vector<PortReservation> reservations;
+};
+
 struct Member {
   CopyId copy;
   std::string node;

@@ -3,8 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <limits>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -52,14 +50,11 @@ Task<bool> SupersedeVoter(NodeLoop& loop, Versioned<ShardRecord> shard, Member v
   co_return (co_await SwapRecord(*loop.metadata, record, shard.revision)).has_value();
 }
 
-// The ports without which the nodes on `host` cannot start. They are free while a node is stopped.
-std::set<uint32_t> ListFixedPorts(const ClusterView& view, std::string_view host) {
-  std::set<uint32_t> ports;
-  for (const auto& [name, node] : view.nodes) {
-    const Endpoint& seed = node.record.seed_endpoint;
-    if (seed.host == host) ports.insert({seed.port, uint32_t{seed.port} + kMonitoringPortOffset});
-  }
-  return ports;
+bool HasAddressChanged(NodeLoop& loop, const CopyIdentity& copy) {
+  const auto& shards = loop.cluster.view()->shards;
+  const auto shard = shards.find(copy.shard);
+  const Member* member = shard == shards.end() ? nullptr : shard->second.record.FindMember(copy.id);
+  return member != nullptr && member->host != loop.node.options.advertised_host;
 }
 
 ReusePolicy GetReusePolicy(CopyExit exit) {
@@ -76,6 +71,7 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
       cluster_(std::move(cluster)),
       retained_(loop, cluster_.hash_seed),
       disk_(loop),
+      ports_(loop, contents.copies),
       probe_listener_scope_(loop.runtime),
       scope_(loop.runtime) {
   for (const auto& [shard, identity] : contents.copies) {
@@ -132,62 +128,6 @@ size_t CopySupervisor::SelectLoop() const {
   return copy_counts.rend() - std::min_element(copy_counts.rbegin(), copy_counts.rend()) - 1;
 }
 
-// A client with an outdated topology gets no redirect for SCAN or DBSIZE, so an address must not
-// pass to another shard.
-Result<uint16_t> CopySupervisor::SelectClientPort(ShardId shard) {
-  const NodeOptions& options = loop_.node.options;
-  const ClusterView& view = *loop_.cluster.view();
-  std::set<uint32_t> reserved_ports = ListFixedPorts(view, options.advertised_host);
-  std::vector<uint32_t> previous_ports;
-  const auto add_port = [&](uint32_t port, bool is_own) {
-    if (!is_own) {
-      reserved_ports.insert({port, port + 1});
-    } else if (port >= uint32_t{options.port} + kCopyPortOffset) {
-      previous_ports.push_back(port);
-    }
-  };
-  std::erase_if(departed_copies_, [&](const CopyIdentity& departed) {
-    if (departed.shard == shard) add_port(departed.client_port, /*is_own=*/true);
-    return departed.shard == shard;
-  });
-  // Firewalls and `pinkv local` allow a range of ports, which must not grow with every move.
-  const size_t max_pair_count = std::min(view.shards.size(), 2 * copies_.size()) + 1;
-  while (!departed_copies_.empty() && copies_.size() + departed_copies_.size() > max_pair_count) {
-    departed_copies_.pop_front();
-  }
-  for (const CopyIdentity& departed : departed_copies_)
-    add_port(departed.client_port, /*is_own=*/false);
-  for (const auto& [id, other] : view.shards) {
-    for (const Member& member : other.record.members) {
-      if (member.host != options.advertised_host) continue;
-      add_port(member.client_port, id == shard && member.node == options.name);
-    }
-  }
-  for (const uint32_t port : previous_ports) {
-    if (ArePortsFree(port, reserved_ports)) return port;
-  }
-  return FindFreePorts(reserved_ports);
-}
-
-Result<uint16_t> CopySupervisor::FindFreePorts(const std::set<uint32_t>& reserved_ports) {
-  const uint32_t first_port = loop_.node.options.port + kCopyPortOffset;
-  for (uint32_t port = first_port; port < std::numeric_limits<uint16_t>::max(); port += 2) {
-    if (ArePortsFree(port, reserved_ports)) return port;
-  }
-  return MakeError(ErrorCode::kLimitExceeded, "no pair of ports from {} upward is free",
-                   first_port);
-}
-
-// An error other than a port in use is not specific to the port, and RunCopy reports it.
-bool CopySupervisor::ArePortsFree(uint32_t client_port, const std::set<uint32_t>& reserved_ports) {
-  const bool is_assigned = std::ranges::any_of(
-      copies_, [&](const auto& entry) { return entry.second.identity.client_port == client_port; });
-  return !is_assigned && !reserved_ports.contains(client_port) &&
-         !reserved_ports.contains(client_port + 1) &&
-         !IsPortInUse(loop_.ListenOnPort(client_port)) &&
-         !IsPortInUse(loop_.ListenOnPort(client_port + 1));
-}
-
 // Probes must still find a blocked port range once the copies have moved away or are closed, so the
 // node listens on the lowest free peer port.
 void CopySupervisor::UpdateProbeListener() {
@@ -196,9 +136,11 @@ void CopySupervisor::UpdateProbeListener() {
     probe_listener_scope_.CancelAll();
     return;
   }
-  if (!probe_listener_scope_.empty()) return;
-  const Result<uint16_t> client_port =
-      FindFreePorts(ListFixedPorts(*loop_.cluster.view(), loop_.node.options.advertised_host));
+  if (!probe_listener_scope_.empty() || ports_.is_allocating()) return;
+  const Result<uint16_t> client_port = ports_.FindFreePorts([&](uint16_t port) {
+    return std::ranges::none_of(
+        copies_, [&](const auto& entry) { return entry.second.identity.client_port == port; });
+  });
   if (!client_port) return;
   if (auto listener = loop_.ListenOnPort(*client_port + 1)) {
     probe_listener_scope_.Spawn(AcceptProbes(loop_, std::move(*listener)));
@@ -240,7 +182,6 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   }
   loop_.node.lease_budget.ForgetCopy(path);
   loop_.closed_copy_details.erase(shard);
-  if (copy.identity.client_port != 0) departed_copies_.push_back(copy.identity);
   copies_.erase(shard);
   probe_listener_scope_.CancelAll();  // A lower port may be free now.
 }
@@ -355,10 +296,13 @@ Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
       copy.is_saved = false;
     }
   }
-  if (copy.is_saved) co_return {};
-  copy.identity.client_port = 0;
+  // At a new address, the stored ports may have belonged to another shard.
+  if (copy.is_saved && !HasAddressChanged(loop_, copy.identity)) co_return {};
+  copy.is_saved = false;
   probe_listener_scope_.CancelAll();
-  CO_ASSIGN_OR_RETURN(copy.identity.client_port, SelectClientPort(copy.identity.shard));
+  CO_ASSIGN_OR_RETURN(
+      copy.identity.client_port,
+      co_await ports_.AllocatePorts(copy.identity.shard, copy.identity.client_port));
   if (copy.source_path) {
     CO_RETURN_IF_ERROR(co_await directory_.InstallCopy(*copy.source_path, copy.identity));
     copy.source_path.reset();

@@ -6,16 +6,15 @@
 //   - Only media damage and persistent I/O errors make the node rebuild a copy.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "node/loops/node_loop.h"
 #include "node/supervision/copy_runner.h"
 #include "node/supervision/data_directory.h"
 #include "node/supervision/disk_tester.h"
+#include "node/supervision/port_allocator.h"
 #include "node/supervision/retained_copies.h"
 
 namespace pinkv {
@@ -44,10 +43,6 @@ class CopySupervisor {
   void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);
   HostedCopy& StartCopy(CopyIdentity identity, bool is_saved);
   size_t SelectLoop() const;
-  Result<uint16_t> SelectClientPort(ShardId shard);
-  // The lowest free pair that is not in `reserved_ports`.
-  Result<uint16_t> FindFreePorts(const std::set<uint32_t>& reserved_ports);
-  bool ArePortsFree(uint32_t client_port, const std::set<uint32_t>& reserved_ports);
   void UpdateProbeListener();
 
   Task<> SuperviseCopy(HostedCopy& copy);
@@ -65,8 +60,8 @@ class CopySupervisor {
   ClusterRecord cluster_;
   RetainedCopies retained_;
   DiskTester disk_;
+  PortAllocator ports_;
   std::map<ShardId, HostedCopy> copies_;
-  std::deque<CopyIdentity> departed_copies_;  // Oldest first. Their ports stay reserved.
   std::optional<Error> fatal_error_;
   TaskScope probe_listener_scope_;
   TaskScope scope_;

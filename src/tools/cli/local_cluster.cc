@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/metadata/etcd_client.h"
+#include "cluster/metadata/port_reservations.h"
 #include "cluster/placement/initialization.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/node_report.h"
@@ -211,13 +212,26 @@ Task<Status> StartStoppedProcesses(Runtime& runtime, const LocalLayout& layout,
   co_return {};
 }
 
+Status CheckEtcdIsRunning(const LocalLayout& layout) {
+  if (BackgroundProcess::Find(layout.GetEtcdDirectory())) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "etcd is not running; start it with `pinkv local up --dir {}`",
+                   layout.directory);
+}
+
+// Of all that a copy has ever had; 0 if there is none.
+Task<Result<uint32_t>> FindHighestCopyPort(Runtime& runtime, const LocalLayout& layout) {
+  CO_RETURN_IF_ERROR(CheckEtcdIsRunning(layout));
+  CO_ASSIGN_OR_RETURN(const NodeConfiguration configuration, LoadSharedConfiguration(layout));
+  EtcdClient etcd(runtime, {layout.GetEtcdClientEndpoint()}, {}, configuration.etcd_credentials);
+  CO_ASSIGN_OR_RETURN(const auto ports,
+                      co_await PortReservations::Fetch(etcd, layout.GetSeedEndpoint(0).host));
+  co_return ports.entries().empty() ? 0 : ports.entries().rbegin()->client_port + 1;
+}
+
 Task<Status> StartOneNode(Runtime& runtime, const LocalLayout& layout, uint32_t index,
                           Duration timeout) {
-  if (!BackgroundProcess::Find(layout.GetEtcdDirectory())) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "etcd is not running; start it with `pinkv local up --dir {}`",
-                        layout.directory);
-  }
+  CO_RETURN_IF_ERROR(CheckEtcdIsRunning(layout));
   CO_ASSIGN_OR_RETURN(const NodeConfiguration configuration, LoadSharedConfiguration(layout));
   CO_RETURN_IF_ERROR(co_await CheckPortIsFree(runtime, layout.GetSeedEndpoint(index)));
   CO_RETURN_IF_ERROR(SaveLocalLayout(layout));
@@ -280,7 +294,10 @@ Task<Status> StartLocalCluster(Runtime& runtime, std::string directory, LocalClu
 
 Task<Status> AddLocalNode(Runtime& runtime, std::string directory, Duration timeout) {
   CO_ASSIGN_OR_RETURN(LockedLayout locked, LockAndLoadLayout(directory, timeout));
-  const uint32_t index = locked.layout.node_count++;
+  const uint32_t index = locked.layout.node_count;
+  CO_ASSIGN_OR_RETURN(const uint32_t highest_port,
+                      co_await FindHighestCopyPort(runtime, locked.layout));
+  locked.layout.AddNode(highest_port);
   CO_RETURN_IF_ERROR(co_await StartOneNode(runtime, locked.layout, index, timeout));
   PrintText(stdout, "{}\n", LocalLayout::GetNodeName(index));
   co_return {};

@@ -11,8 +11,15 @@
 
 namespace pinkv {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalLayout, port, port_stride, node_count, shard_count,
-                                   node_flags)
+// The other field is absent in the files of version 0.4.
+#define PINKV_REQUIRED_LAYOUT_FIELDS port, port_stride, node_count, shard_count, node_flags
+void to_json(Json& nlohmann_json_j, const LocalLayout& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_LAYOUT_FIELDS, skipped_blocks)
+}
+void from_json(const Json& nlohmann_json_j, LocalLayout& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_LAYOUT_FIELDS)
+  nlohmann_json_t.skipped_blocks = nlohmann_json_j.value("skipped_blocks", std::vector<uint32_t>{});
+}
 
 namespace {
 
@@ -20,8 +27,8 @@ constexpr int kLayoutFormatVersion = 1;
 
 std::string GetLayoutPath(const std::string& directory) { return directory + "/cluster.json"; }
 
-// Leaves room for twice a node's average number of copies. A node with more skips the ports that
-// other processes use.
+// Leaves room for twice a node's average number of copies. A node that has had more shards takes
+// free ports in the following blocks.
 uint32_t ComputePortStride(uint32_t node_count, uint32_t shard_count) {
   const uint64_t average_count = AlignUp(kCopiesPerShard * shard_count, node_count) / node_count;
   const uint64_t copy_count = std::min<uint64_t>(shard_count, 2 * average_count) + 1;
@@ -35,6 +42,21 @@ Status CheckUnchanged(std::string_view flag, std::optional<uint32_t> requested, 
 }
 
 }  // namespace
+
+uint32_t LocalLayout::GetBlock(uint32_t index) const {
+  uint32_t block = index;
+  for (const uint32_t skipped_block : skipped_blocks) {
+    if (skipped_block <= block) ++block;
+  }
+  return block;
+}
+
+void LocalLayout::AddNode(uint32_t highest_used_port) {
+  while (port + GetBlock(node_count) * port_stride <= highest_used_port) {
+    skipped_blocks.push_back(GetBlock(node_count));
+  }
+  ++node_count;
+}
 
 Result<NodeFlags> LocalLayout::BuildNodeFlags(uint32_t index) const {
   if (GetLastPort() > std::numeric_limits<uint16_t>::max()) {

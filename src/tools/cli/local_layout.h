@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tools/cli/node_configuration.h"
 
@@ -17,8 +18,8 @@ struct LocalClusterRequest {
   NodeFlags node_flags;
 };
 
-// Node `index` has the `port_stride` ports from port + index * port_stride. etcd has port + 1 and
-// port + 2.
+// The ports from `port` upward form blocks of `port_stride`, and each node has the next block that
+// is not skipped. etcd has port + 1 and port + 2.
 struct LocalLayout {
   std::string directory;  // Absolute. Not stored.
   uint16_t port = 7000;
@@ -26,13 +27,16 @@ struct LocalLayout {
   uint32_t node_count = 4;
   uint32_t shard_count = 4;
   NodeFlags node_flags;
+  std::vector<uint32_t> skipped_blocks;  // Ascending. Copies of earlier nodes have ports in them.
 
   static std::string GetNodeName(uint32_t index) { return fmt::format("n{}", index + 1); }
   std::string GetNodeDirectory(uint32_t index) const {
     return directory + "/" + GetNodeName(index);
   }
   std::string GetEtcdDirectory() const { return directory + "/etcd"; }
-  Endpoint GetSeedEndpoint(uint32_t index) const { return GetEndpoint(index * port_stride); }
+  Endpoint GetSeedEndpoint(uint32_t index) const {
+    return GetEndpoint(GetBlock(index) * port_stride);
+  }
   Endpoint GetEtcdClientEndpoint() const { return GetEndpoint(1); }
   std::string GetEtcdClientUrl() const {
     return (node_flags.contains("etcd-ca-file") ? "https://" : "http://") +
@@ -42,7 +46,11 @@ struct LocalLayout {
   Endpoint GetEndpoint(uint32_t port_offset) const {
     return {"127.0.0.1", static_cast<uint16_t>(port + port_offset)};
   }
-  uint32_t GetLastPort() const { return port + node_count * port_stride - 1; }
+  uint32_t GetLastPort() const { return port + (GetBlock(node_count - 1) + 1) * port_stride - 1; }
+  uint32_t GetBlock(uint32_t index) const;
+
+  // Adds a node whose ports are all above `highest_used_port`.
+  void AddNode(uint32_t highest_used_port);
 
   // All flags of one node. Fails if they are invalid, or if the ports exceed 65535.
   Result<NodeFlags> BuildNodeFlags(uint32_t index) const;

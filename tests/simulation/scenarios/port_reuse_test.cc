@@ -21,6 +21,15 @@ class PortReuseScenario : public Scenario {
     RunFor(5s);
   }
 
+  void RestartNodes() {
+    for (SimulatedNode& node : nodes()) {
+      node.Crash();
+      node.Start();
+      RunFor(5s);
+      WaitUntilSettled();
+    }
+  }
+
   // Considers every shard record that etcd has held.
   void ExpectOneShardPerAddress() {
     std::map<std::string, ShardId> shards_by_address;
@@ -52,27 +61,51 @@ TEST(PortReuseTest, NewCopyAvoidsThePortOfOneThatHasLeft) {
   scenario.ExpectOneShardPerAddress();
 }
 
-TEST(PortReuseTest, RangeOfPortsStaysBounded) {
+TEST(PortReuseTest, NodeTakesOnePairOfPortsForEachShardThatItEverHad) {
   PortReuseScenario scenario("shards are added and removed");
   for (int shard = 4; shard < 8; ++shard) {
     scenario.RunOperation({"add-shard"});
-    const uint32_t end_port = scenario.options().node.port + kCopyPortOffset + 2 * (4 + 1);
     for (const Member& member : scenario.GetShard(ShardId(shard)).members) {
-      EXPECT_LT(member.client_port, end_port) << shard;
+      EXPECT_EQ(member.client_port, scenario.options().node.port + kCopyPortOffset + 2 * shard);
     }
     scenario.RunOperation({"remove-shard", std::to_string(shard)});
   }
+  scenario.ExpectOneShardPerAddress();
 }
 
-// See "Known issues" in the README.
-TEST(PortReuseTest, DISABLED_RestartedNodeAvoidsThePortOfACopyThatHasLeft) {
-  PortReuseScenario scenario("a shard is added after restarts");
-  for (SimulatedNode& node : scenario.nodes()) {
-    node.Crash();
-    node.Start();
-    scenario.RunFor(5s);
-    scenario.WaitUntilSettled();
+TEST(PortReuseTest, EmptyDiskAvoidsThePortOfACopyThatHasLeft) {
+  PortReuseScenario scenario("a shard is added on an empty disk");
+  scenario.InjectFault(FaultKind::kEmptyDisk, scenario.GetNode("n0"), 1s);
+  scenario.RunFor(5s);
+  scenario.WaitUntilSettled();
+  scenario.RunOperation({"add-shard"});
+  scenario.ExpectOneShardPerAddress();
+}
+
+// As after an upgrade from version 0.4, or after `pinkv recover-etcd`.
+TEST(PortReuseTest, RestartedNodeReservesThePortsOfItsCopies) {
+  PortReuseScenario scenario("etcd has no reservations");
+  const auto client = scenario.metadata().CreateClient(scenario.client_machine());
+  MetadataTransaction deletion;
+  for (const auto& entry : scenario.metadata().List(std::string(kKeyPrefix<PortRecord>)).entries) {
+    deletion.writes.push_back({entry.key, std::nullopt});
   }
+  ASSERT_EQ(deletion.writes.size(), 3);
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(), client->Commit(deletion)));
+  scenario.RestartNodes();
+  scenario.RunOperation({"remove-shard", "1"});
+  scenario.RestartNodes();
+  // Only the port of shard 0 is forgotten.
+  scenario.RunOperation({"add-shard"});
+  scenario.RunOperation({"add-shard"});
+  for (const Member& member : scenario.GetShard(ShardId(5)).members) {
+    EXPECT_EQ(member.client_port, scenario.options().node.port + kCopyPortOffset + 2 * 4);
+  }
+}
+
+TEST(PortReuseTest, RestartedNodeAvoidsThePortOfACopyThatHasLeft) {
+  PortReuseScenario scenario("a shard is added after restarts");
+  scenario.RestartNodes();
   scenario.RunOperation({"add-shard"});
   scenario.ExpectOneShardPerAddress();
 }
