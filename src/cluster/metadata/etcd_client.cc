@@ -11,7 +11,6 @@
 #include "cluster/metadata/etcd_messages.h"
 #include "cluster/metadata/http_connection.h"
 #include "runtime/async/combinators.h"
-#include "runtime/posix/posix_network.h"
 #include "runtime/security/tls_socket.h"
 
 namespace pinkv {
@@ -123,40 +122,6 @@ Task<Result<std::vector<std::string>>> EtcdClient::FetchHealthAlarms() {
 }
 
 Task<Result<int64_t>> EtcdClient::FetchLogSurplus() { return FetchStatus(DecodeStatusLogSurplus); }
-
-Task<Result<UnixMillis>> EtcdClient::FetchServerTime(std::set<std::string> excluded_hosts) {
-  Result<UnixMillis> time = MakeError(ErrorCode::kNotFound, "etcd has no member on another host");
-  const auto fetch_time = [this](Endpoint endpoint) -> Task<Result<UnixMillis>> {
-    CO_ASSIGN_OR_RETURN(auto socket, co_await ConnectSocket(runtime_, endpoint, credentials_.tls));
-    HttpConnection connection(runtime_, std::move(endpoint), std::move(socket));
-    connection.SendPost("/version", /*body=*/"", /*token=*/"");
-    co_return co_await connection.ReceiveDate();
-  };
-  const auto resolve_host = [this](const std::string& host) {
-    return WithTimeout(runtime_, timeouts_.probe, ResolveHostAddresses(runtime_, host));
-  };
-  std::set<std::string> excluded_addresses;
-  for (const std::string& host : excluded_hosts) {
-    if (const auto addresses = co_await resolve_host(host)) {
-      excluded_addresses.insert(addresses->begin(), addresses->end());
-    }
-  }
-  // Loopback addresses are distinct hosts only in a cluster that uses no others.
-  const bool excludes_loopback = !std::ranges::all_of(excluded_addresses, IsLoopbackHost);
-  const auto is_excluded = [&](const std::string& address) {
-    return excluded_addresses.contains(address) || (excludes_loopback && IsLoopbackHost(address));
-  };
-  for (const Endpoint& endpoint : std::vector(endpoints_)) {
-    if (excluded_hosts.contains(endpoint.host)) continue;
-    const auto addresses = co_await resolve_host(endpoint.host);
-    if (!addresses) time = std::unexpected(addresses.error());
-    if (!addresses || std::ranges::any_of(*addresses, is_excluded)) continue;
-    time = co_await WithTimeout(runtime_, timeouts_.probe, fetch_time(endpoint));
-    if (time) break;
-    time = std::unexpected(RecordFailure(endpoint, time.error()));
-  }
-  co_return time;
-}
 
 Task<Error> EtcdClient::Watch(std::string prefix, Revision revision,
                               std::function<void(std::vector<MetadataEntry>)> deliver) {

@@ -39,7 +39,6 @@ class EtcdClient final : public MetadataStore {
                     std::function<void(std::vector<MetadataEntry>)> deliver) override;
   Task<Result<std::vector<std::string>>> ListAlarms() override;
   Task<Result<int64_t>> FetchLogSurplus() override;
-  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override;
   bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
  private:

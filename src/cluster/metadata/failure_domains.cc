@@ -20,7 +20,8 @@ NodeLocation GetLocation(const ClusterView& view, const Member& member) {
   return GetLocation(view, member.node, member.host);
 }
 
-NodeLocation GetLocation(const ClusterView& view, const std::string& node, std::string_view address) {
+NodeLocation GetLocation(const ClusterView& view, const std::string& node,
+                         std::string_view address) {
   const auto entry = view.nodes.find(node);
   NodeLocation location =
       entry == view.nodes.end() ? NodeLocation{.node = node} : GetLocation(entry->second.record);

@@ -30,7 +30,8 @@ struct NodeLocation {
 NodeLocation GetLocation(const NodeRecord& node);
 // Has the address of `member`, which is the one that its peers use, even if `view` has another.
 NodeLocation GetLocation(const ClusterView& view, const Member& member);
-NodeLocation GetLocation(const ClusterView& view, const std::string& node, std::string_view address);
+NodeLocation GetLocation(const ClusterView& view, const std::string& node,
+                         std::string_view address);
 // Omits the names that are not registered in `view`.
 std::vector<NodeLocation> ListLocations(const ClusterView& view,
                                         std::span<const std::string> nodes);

@@ -1,7 +1,6 @@
 #include "cluster/metadata/http_connection.h"
 
 #include <algorithm>
-#include <ctime>
 #include <limits>
 #include <utility>
 
@@ -36,17 +35,6 @@ Task<Result<std::string>> HttpConnection::ReceiveBody() {
   while (!parser_->is_done()) CO_RETURN_IF_ERROR(co_await ReceiveAndParse());
   if (parser_->keep_alive() && socket_->input().empty()) idle_scope_.Spawn(WaitForClose());
   co_return std::move(parser_->get().body());
-}
-
-Task<Result<UnixMillis>> HttpConnection::ReceiveDate() {
-  const Result<std::string> body = co_await ReceiveBody();
-  if (!parser_->is_done()) co_return std::unexpected(body.error());
-  const std::string date(parser_->get()[http::field::date]);
-  std::tm fields{};
-  if (strptime(date.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &fields) == nullptr) {
-    co_return MakeError(ErrorCode::kUnavailable, "malformed Date header {:?}", date);
-  }
-  co_return UnixMillis{timegm(&fields)} * 1000;
 }
 
 Task<Result<std::string>> HttpConnection::ReceiveLine() {

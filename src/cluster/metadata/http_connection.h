@@ -36,8 +36,6 @@ class HttpConnection {
   Task<Result<std::string>> ReceiveBody();
   // What has arrived of the body, after ReceiveBody has failed.
   std::string_view error_body() const { return parser_->get().body(); }
-  // The Date header of the response, whatever its status.
-  Task<Result<UnixMillis>> ReceiveDate();
   // The next line of a streamed response. Cancelling it loses no bytes.
   Task<Result<std::string>> ReceiveLine();
 

@@ -80,9 +80,6 @@ class MetadataStore {
   virtual Task<Result<int64_t>> FetchLogSurplus() {
     co_return MakeError(ErrorCode::kNotFound, "this metadata store has no log");
   }
-  // The wall clock of an etcd member, rounded down to a second. Fails with kNotFound if every
-  // member is on one of `excluded_hosts`.
-  virtual Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) = 0;
   // True from the start of a Commit until one ends with a revision or with kConflict.
   virtual bool has_unconfirmed_commit() const = 0;
 };

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/clock/clock_monitor.h"
+#include "cluster/clock/clock_messages.h"
+#include "cluster/clock/clock_vote.h"
 #include "cluster/membership/shard_metadata.h"
 
 namespace pinkv {

@@ -43,9 +43,6 @@ class RelayedMetadata final : public MetadataStore {
   Task<Result<std::vector<std::string>>> ListAlarms() override {
     return loop_.metadata->ListAlarms();
   }
-  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override {
-    return loop_.metadata->FetchServerTime(std::move(excluded_hosts));
-  }
   bool has_unconfirmed_commit() const override { return loop_.metadata->has_unconfirmed_commit(); }
 
  private:

@@ -63,9 +63,6 @@ class FencedMetadata final : public MetadataStore {
 
   Task<Result<std::vector<std::string>>> ListAlarms() override { return metadata_->ListAlarms(); }
   Task<Result<int64_t>> FetchLogSurplus() override { return metadata_->FetchLogSurplus(); }
-  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> excluded_hosts) override {
-    return metadata_->FetchServerTime(std::move(excluded_hosts));
-  }
   bool has_unconfirmed_commit() const override { return metadata_->has_unconfirmed_commit(); }
 
  private:

@@ -124,8 +124,7 @@ Task<Status> PortAllocator::UpdateReservations() {
 std::set<std::string> PortAllocator::ListAliases() const {
   const NodeOptions& options = loop_.node.options;
   const ClusterView& view = *loop_.cluster.view();
-  const NodeLocation self =
-      GetLocation(view, options.name, options.advertised_host);
+  const NodeLocation self = GetLocation(view, options.name, options.advertised_host);
   std::set<std::string> addresses;
   for (const auto& [name, node] : view.nodes) {
     const Endpoint& seed = node.record.seed_endpoint;

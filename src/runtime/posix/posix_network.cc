@@ -133,11 +133,6 @@ void PrefetchHostAddresses(const std::string& host) {
   if (!ResolveEndpoint({host, 0}, AI_NUMERICHOST)) GetHostCache().PrefetchHost(host);
 }
 
-Task<Result<std::vector<std::string>>> ResolveHostAddresses(Executor& executor, std::string host) {
-  CO_ASSIGN_OR_RETURN(const auto addresses, co_await ResolveWithCache(executor, {host, 0}));
-  co_return FormatHosts(addresses);
-}
-
 bool IsLoopbackHost(const std::string& host) {
   if (in_addr address{}; inet_pton(AF_INET, host.c_str(), &address) == 1) {
     return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;

@@ -20,9 +20,6 @@ Result<std::string> ResolveListenAddress(const std::string& host);
 // Starts to resolve `host` in the background, for a later Connect of any event loop.
 void PrefetchHostAddresses(const std::string& host);
 
-// The numeric addresses of `host`, from the cache that Connect uses.
-Task<Result<std::vector<std::string>>> ResolveHostAddresses(Executor& executor, std::string host);
-
 // False for any name but "localhost", because it could resolve to another address later.
 bool IsLoopbackHost(const std::string& host);
 

@@ -65,13 +65,6 @@ class SimulatedMetadata::Client final : public MetadataStore {
     co_return server_.alarms_;
   }
 
-  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> /*excluded_hosts*/) override {
-    CO_RETURN_IF_ERROR(co_await TransmitMessage());
-    const UnixMillis time = server_.host_.GetUnixTime();
-    CO_RETURN_IF_ERROR(co_await TransmitMessage());
-    co_return time - time % 1000;
-  }
-
   bool has_unconfirmed_commit() const override { return has_unconfirmed_commit_; }
 
   Task<Error> Watch(std::string prefix, Revision revision,

@@ -11,8 +11,10 @@ using testing::HasSubstr;
 
 class ClockConfirmationScenario : public ClockScenario {
  public:
-  explicit ClockConfirmationScenario(std::string_view name, uint32_t host_count = 0)
-      : ClockScenario(name, {.node_count = 3, .shard_count = 1, .host_count = host_count}) {}
+  explicit ClockConfirmationScenario(std::string_view name, uint32_t host_count = 0,
+                                     uint32_t node_count = 3)
+      : ClockScenario(name,
+                      {.node_count = node_count, .shard_count = 1, .host_count = host_count}) {}
 
   // Returns the primary or the replica that remains.
   SimulatedNode& CrashOneReplica(bool returns_primary) {
@@ -103,14 +105,15 @@ TEST(ClockConfirmationScenario, OneOfTwoMachinesJumpsRepeatedly) {
 }
 
 TEST(ClockConfirmationScenario, OneOfTwoMachinesDrifts) {
-  for (const bool has_etcd : {true, false}) {
+  for (const bool has_witness : {true, false}) {
     for (const bool is_primary_wrong : {true, false}) {
-      ClockConfirmationScenario scenario(fmt::format("drift, {}, {}", has_etcd, is_primary_wrong));
+      ClockConfirmationScenario scenario(
+          fmt::format("drift, {}, {}", has_witness, is_primary_wrong),
+          /*host_count=*/0, /*node_count=*/has_witness ? 4 : 3);
       SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
-      scenario.metadata().SetAvailable(has_etcd);
       EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(node, 40s), 1000);
       EXPECT_THAT(scenario.Call({"SET", scenario.MakeKey("lock"), "1", "PX", "500"}),
-                  HasSubstr(has_etcd ? "OK" : "TRYAGAIN"));
+                  HasSubstr(has_witness ? "OK" : "TRYAGAIN"));
       EXPECT_TRUE(scenario.HasCart());
     }
   }
@@ -174,12 +177,12 @@ TEST(ClockConfirmationScenario, DriftDuringPausesIsNotAdopted) {
 }
 
 TEST(ClockConfirmationScenario, ClockThatStoodStillDoesNotBreakATie) {
-  for (const bool has_etcd : {true, false}) {
+  for (const bool has_witness : {true, false}) {
     for (const bool is_primary_wrong : {true, false}) {
       ClockConfirmationScenario scenario(
-          fmt::format("stopped clocks, {}, {}", has_etcd, is_primary_wrong));
+          fmt::format("stopped clocks, {}, {}", has_witness, is_primary_wrong),
+          /*host_count=*/0, /*node_count=*/has_witness ? 4 : 3);
       SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
-      scenario.metadata().SetAvailable(has_etcd);
       node.machine().Pause(/*stop_clock=*/true);
       scenario.RunFor(10s);
       node.machine().JumpWallClock(-10s);
@@ -187,7 +190,7 @@ TEST(ClockConfirmationScenario, ClockThatStoodStillDoesNotBreakATie) {
       scenario.RunFor(1500ms);  // Until its next poll.
       EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
       EXPECT_THAT(scenario.Call({"SET", scenario.MakeKey("lock"), "1", "PX", "500"}),
-                  HasSubstr(has_etcd ? "OK" : "TRYAGAIN"));
+                  HasSubstr(has_witness ? "OK" : "TRYAGAIN"));
       node.machine().JumpWallClock(10s);
       scenario.RunFor(1s);
       scenario.ExpectCartAndWorkingDeadlines();
@@ -257,6 +260,18 @@ TEST(ClockConfirmationScenario, CopiesOnOneHostDoNotObserveEachOthersClock) {
   EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
 }
 
+TEST(ClockConfirmationScenario, EtcdDoesNotVoteForTheDriftOfItsMachine) {
+  for (const bool is_primary_wrong : {true, false}) {
+    ClockConfirmationScenario scenario(fmt::format("etcd shares a drift, {}", is_primary_wrong));
+    SimulatedNode& node = scenario.CrashOneReplica(is_primary_wrong);
+    for (Duration elapsed = 0s; elapsed < 40s; elapsed += 100ms) {
+      scenario.etcd_machine().JumpWallClock(8ms);
+      ASSERT_LE(scenario.MeasureMaxErrorMillisUnderDrift(node, 100ms), 1000);
+    }
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(10s), 1000);
+  }
+}
+
 TEST(ClockConfirmationScenario, EtcdDoesNotOutvoteTwoMonotonicClocks) {
   for (const bool is_primary_wrong : {true, false}) {
     ClockConfirmationScenario scenario(fmt::format("etcd shares a clock, {}", is_primary_wrong));
@@ -307,8 +322,9 @@ TEST(ClockConfirmationScenario, EtcdDoesNotVoteForALateClockThatStandsStillAgain
   }
 }
 
-TEST(ClockConfirmationScenario, EtcdVotesAgainOnceAPausedClockIsCorrected) {
-  ClockConfirmationScenario scenario("a corrected pause beside a wrong clock");
+TEST(ClockConfirmationScenario, WitnessDecidesForAPausedClockOnceItIsCorrected) {
+  ClockConfirmationScenario scenario("a corrected pause beside a wrong clock", /*host_count=*/0,
+                                     /*node_count=*/4);
   scenario.CrashOneReplica(/*returns_primary=*/false).machine().JumpWallClock(60s);
   scenario.RunFor(5s);
   SimulatedMachine& machine = scenario.GetPrimary().machine();

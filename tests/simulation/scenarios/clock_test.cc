@@ -152,8 +152,11 @@ TEST(ClockScenario, TwoRestartedVotersAskAThirdMachine) {
       scenario.RunFor(5s);
       voters[wrong_index]->machine().JumpWallClock(kJump);
       scenario.RestartNodes(voters);
+      if (node_count == 3) {
+        EXPECT_THAT(scenario.Call({"GET", scenario.MakeKey("cart")}), HasSubstr("TRYAGAIN"));
+        replicas[1]->Start();
+      }
       scenario.ExpectCartAndWorkingDeadlines();
-      EXPECT_EQ(scenario.GetProbeCount("clock.etcd_answered") > 0, node_count == 3);
     }
   }
 }

@@ -136,9 +136,6 @@ struct BusyEtcd final : MetadataStore {
   Task<Result<std::vector<std::string>>> ListAlarms() override {
     co_return std::vector<std::string>();
   }
-  Task<Result<UnixMillis>> FetchServerTime(std::set<std::string> /*excluded_hosts*/) override {
-    co_return 0;
-  }
   bool has_unconfirmed_commit() const override { return false; }
 
   Revision revision = 10'000;

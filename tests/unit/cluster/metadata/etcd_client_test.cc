@@ -122,26 +122,6 @@ TEST_F(EtcdClientTest, ListsAndWatchesMoreThanTheDefaultGrpcMessageSize) {
     EXPECT_EQ(entries.size() % MetadataTransaction::kMaxOperations, 0);
 }
 
-TEST_F(EtcdClientTest, ReadsTheClockOfAMemberOnAnotherHost) {
-  const UnixMillis start_time = runtime_->GetUnixTime();
-  const Result<UnixMillis> time = runtime_->RunTask(client_.FetchServerTime({}));
-  ASSERT_TRUE(time) << time.error().message;
-  EXPECT_GT(*time, start_time - 1000);
-  EXPECT_LE(*time, runtime_->GetUnixTime());
-  const std::string host = etcd_.GetEndpoints().front().host;
-  EXPECT_EQ(runtime_->RunTask(client_.FetchServerTime({host})).error().code, ErrorCode::kNotFound);
-}
-
-TEST_F(EtcdClientTest, RecognizesAnExcludedHostUnderAnotherName) {
-  ASSERT_EQ(etcd_.GetEndpoints().front().host, "127.0.0.1");
-  // A node with a routable address shares its machine with every loopback address.
-  for (const char* host : {"localhost", "192.0.2.1"}) {
-    const Result<UnixMillis> time = runtime_->RunTask(client_.FetchServerTime({host}));
-    ASSERT_FALSE(time) << host;
-    EXPECT_EQ(time.error().code, ErrorCode::kNotFound);
-  }
-}
-
 TEST_F(EtcdClientTest, ReportsARejectedTransactionWithItsCause) {
   const Error error = Commit({{}, {{"/a/1", "x"}, {"/a/1", "y"}}}).error();
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
