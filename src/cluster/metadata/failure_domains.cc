@@ -9,11 +9,16 @@ std::string_view GetName(FailureDomain domain) {
 }
 
 std::string_view NodeLocation::GetDomainName(FailureDomain domain) const {
-  return domain == FailureDomain::kHost ? address : zone;
+  if (domain == FailureDomain::kZone) return zone;
+  return host_id.empty() ? address : host_id;
 }
 
 NodeLocation GetLocation(const NodeRecord& node) {
-  return {.node = node.name, .address = node.seed_endpoint.host, .zone = node.zone};
+  return {.node = node.name,
+          .address = node.seed_endpoint.host,
+          .zone = node.zone,
+          .host_id = node.host_id,
+          .boot_id = node.boot_id};
 }
 
 NodeLocation GetLocation(const ClusterView& view, const Member& member) {
@@ -50,8 +55,12 @@ std::vector<NodeLocation> ListVoterLocations(const ClusterView& view, const Shar
 }
 
 bool ShareDomain(FailureDomain domain, const NodeLocation& left, const NodeLocation& right) {
-  if (domain == FailureDomain::kHost) return left.address == right.address;
-  return left.zone.empty() ? left.node == right.node : left.zone == right.zone;
+  if (domain == FailureDomain::kZone) {
+    return left.zone.empty() ? left.node == right.node : left.zone == right.zone;
+  }
+  if (!left.host_id.empty() && !right.host_id.empty()) return left.host_id == right.host_id;
+  // The address also covers a node of version 0.4, and one that has not started since a reboot.
+  return left.address == right.address || (!left.boot_id.empty() && left.boot_id == right.boot_id);
 }
 
 bool ShareHost(const ClusterView& view, const Member& left, const Member& right) {

@@ -22,6 +22,8 @@ struct NodeLocation {
   std::string_view node;
   std::string_view address;
   std::string_view zone;
+  std::string_view host_id;
+  std::string_view boot_id;
 
   // For messages.
   std::string_view GetDomainName(FailureDomain domain) const;
@@ -38,7 +40,8 @@ std::vector<NodeLocation> ListLocations(const ClusterView& view,
 // One for each node that has a voter. A wiped node can have two voters for a moment.
 std::vector<NodeLocation> ListVoterLocations(const ClusterView& view, const ShardRecord& shard);
 
-// A node without a zone is in a zone of its own.
+// Two nodes that both have a host id share a host if those are equal. Any others do if they have
+// the same address or boot id. A node without a zone is in a zone of its own.
 bool ShareDomain(FailureDomain domain, const NodeLocation& left, const NodeLocation& right);
 bool ShareHost(const ClusterView& view, const Member& left, const Member& right);
 

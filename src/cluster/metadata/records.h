@@ -72,6 +72,9 @@ struct NodeRecord {
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
   // The copies on the disk that an operator has declared lost. See admin/disk_loss.h.
   std::vector<CopyId> lost_copies{};
+  // Each may be empty. See ShareDomain in failure_domains.h.
+  std::string host_id{};
+  std::string boot_id{};
 
   bool operator==(const NodeRecord&) const = default;
 };

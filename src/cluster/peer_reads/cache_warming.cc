@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "cluster/metadata/failure_domains.h"
 #include "cluster/peer_reads/peer_read_messages.h"
 #include "cluster/peer_reads/peer_reads.h"
 
@@ -19,7 +20,7 @@ std::optional<Member> FindRemotePrimary(const CopyContext& context) {
   const auto shard = view.shards.find(context.shard);
   if (shard == view.shards.end()) return {};
   const Member* primary = shard->second.record.FindMember(shard->second.record.primary);
-  if (primary == nullptr || primary->host == context.self.host) return {};
+  if (primary == nullptr || ShareHost(view, *primary, context.self)) return {};
   return *primary;
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "cluster/metadata/failure_domains.h"
 #include "cluster/peer_reads/peer_read_messages.h"
 #include "cluster/peer_reads/peer_reads.h"
 #include "storage/keys/peer_value_source.h"
@@ -212,8 +213,8 @@ class PeerReadClient final : public PeerValueSource {
     std::vector<Member> members = shard->second.record.members;
     std::erase_if(members, [&](const Member& member) {
       const auto node = view.nodes.find(member.node);
-      return !member.is_voter || member.host == context_.self.host || node == view.nodes.end() ||
-             node->second.record.is_down;
+      return !member.is_voter || ShareHost(view, member, context_.self) ||
+             node == view.nodes.end() || node->second.record.is_down;
     });
     return members;
   }

@@ -172,6 +172,8 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
   status.update({{"name", node.name},
                  {"address", node.seed_endpoint.ToString()},
                  {"zone", node.zone},
+                 {"host_id", node.host_id},
+                 {"boot_id", node.boot_id},
                  {"retired", node.is_retired},
                  {"lost", node.is_lost},
                  {"disk_lost", !node.lost_copies.empty()},

@@ -153,6 +153,9 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, DiskDemand demand, bool is_stoppi
   record.is_overloaded = node.is_overloaded;
   // The secret may have been rotated.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
+  // Version 0.4 drops these when it sets a flag.
+  record.host_id = node.options.host_id;
+  record.boot_id = node.options.boot_id;
   if (free_bytes) {
     const uint64_t available_bytes =
         (demand.has_failed_allocation ? 0 : *free_bytes) + leased_bytes;

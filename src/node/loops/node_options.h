@@ -19,6 +19,8 @@ struct NodeOptions {
   std::string name;
   std::string data_directory;
   std::string zone;
+  std::string host_id;
+  std::string boot_id;  // Of the kernel. Not a setting, and empty at a loopback address.
   std::string bind_address = "127.0.0.1";
   std::string advertised_host = "127.0.0.1";
   std::string metrics_bind_address = "127.0.0.1";

@@ -93,6 +93,8 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
   record.format_level = loop.node.options.format_level;
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
+  record.host_id = loop.node.options.host_id;
+  record.boot_id = loop.node.options.boot_id;
   record.is_retired = stored.record.is_retired;
   // A restart does not prove that the other nodes can reach this one.
   record.is_down = stored.record.is_down;

@@ -98,6 +98,9 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) { return AssignHost(output.node.advertised_host, value); }},
     {"zone", "ZONE", "Failure domain; a shard's copies are placed in different zones",
      [](Value value, Output output) { return AssignName(output.node.zone, value); }},
+    {"host-id", "ID", "Nodes with one id are one host (default: those of one address or kernel)",
+     [](Value value, Output output) { return AssignName(output.node.host_id, value); },
+     "PINKV_HOST_ID"},
     {"threads", "N", "Most threads that run event loops (default: one per available core)",
      [](Value value, Output output) {
        return AssignInRange(output.thread_count, ParseCount(value), 1, 1024, std::to_string);
@@ -395,6 +398,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   InsertSizeLimit(table, "min-transfer-rate", node.min_transfer_bytes_per_second);
   if (!node.zone.empty()) table.insert("zone", node.zone);
   if (configuration.is_insecure) table.insert("insecure", true);
+  if (!node.host_id.empty()) table.insert("host-id", node.host_id);
   if (configuration.thread_count > 0)
     table.insert("threads", static_cast<int64_t>(configuration.thread_count));
   for (const SecuritySettingDefinition& setting : kSecuritySettings) {

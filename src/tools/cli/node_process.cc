@@ -199,6 +199,11 @@ Status StartAndRunNode(const NodeFlags& flags) {
 
   WarnIfMemoryIsUnavailable(options.memory_bytes);
   options.process_id = getpid();
+  // Several loopback addresses are a deliberate imitation of several hosts.
+  if (!IsLoopbackHost(options.advertised_host)) {
+    ASSIGN_OR_RETURN(options.boot_id, ReadTextFile("/proc/sys/kernel/random/boot_id"));
+    std::erase(options.boot_id, '\n');
+  }
   {
     ASSIGN_OR_RETURN(const auto runtime, UringRuntime::Create());
     RETURN_IF_ERROR(

@@ -16,11 +16,12 @@ constexpr Duration kJumpMonitorInterval = 200us;
 
 std::function<void()> ClockFaults::JumpHostClock(const SimulatedNode& node, Duration change) {
   if (is_jump_active_) return nullptr;
-  const std::string& host = node.options().advertised_host;
+  const std::string host(node.GetDomainName(FailureDomain::kHost));
   MoveClocks(host, change);
   if (change > 0s && change <= kMaxMonotonicJump) {
     for (SimulatedNode& other : cluster_.nodes()) {
-      if (other.options().advertised_host == host) other.machine().JumpMonotonicClock(change);
+      if (other.GetDomainName(FailureDomain::kHost) == host)
+        other.machine().JumpMonotonicClock(change);
     }
   }
   return [this, host, change] { MoveClocks(host, -change); };
@@ -107,7 +108,7 @@ void ClockFaults::MoveClocks(const std::string& host, Duration change) {
   is_jump_active_ = !is_jump_active_;
   tolerance_ms_ = std::clamp<int64_t>(std::abs(change / 1ms), tolerance_ms_, kMaxToleranceMillis);
   for (SimulatedNode& node : cluster_.nodes()) {
-    if (host.empty() || node.options().advertised_host == host) {
+    if (host.empty() || node.GetDomainName(FailureDomain::kHost) == host) {
       node.machine().JumpWallClock(change);
     }
   }

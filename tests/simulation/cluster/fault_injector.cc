@@ -232,10 +232,14 @@ FaultInjector::Repair FaultInjector::DegradeDisk(FaultKind kind, SimulatedNode& 
 
 // A shard with two copies on a lost host needs `recover-shard`, so only scenarios test that case.
 FaultInjector::Repair FaultInjector::FailHost(FaultKind kind, const SimulatedNode& node) {
-  const std::string& host = node.options().advertised_host;
+  const auto is_on_host = [&](const SimulatedNode& other) {
+    return other.GetDomainName(FailureDomain::kHost) == node.GetDomainName(FailureDomain::kHost);
+  };
   if (kind == FaultKind::kHostLoss) {
     const auto has_two_copies_on_host = [&](const auto& entry) {
-      return std::ranges::count(entry.second.record.members, host, &Member::host) > 1;
+      return std::ranges::count_if(entry.second.record.members, [&](const Member& member) {
+               return is_on_host(cluster_.GetNode(member.node));
+             }) > 1;
     };
     if (!CanDamageDisk() ||
         std::ranges::any_of(cluster_.GetView().shards, has_two_copies_on_host)) {
@@ -245,7 +249,7 @@ FaultInjector::Repair FaultInjector::FailHost(FaultKind kind, const SimulatedNod
   }
   std::vector<SimulatedNode*> failed_nodes;
   for (SimulatedNode& other : cluster_.nodes()) {
-    if (other.options().advertised_host != host) continue;
+    if (!is_on_host(other)) continue;
     other.LosePower();
     if (kind == FaultKind::kHostLoss) other.disk().Wipe();
     failed_nodes.push_back(&other);

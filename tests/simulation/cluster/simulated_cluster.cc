@@ -57,7 +57,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     if (options_.zone_count > 0)
       node_options.zone = fmt::format("z{}", index % options_.zone_count);
     if (options_.host_count > 0) {
-      node_options.advertised_host =
+      (options_.uses_containers ? node_options.boot_id : node_options.advertised_host) =
           fmt::format("h{}", index * options_.host_count / options_.node_count);
       node_options.port += index * kPortsPerNode;
     }

@@ -19,6 +19,8 @@ struct ClusterOptions {
   uint32_t zone_count = 0;  // If nonzero, node i is in zone i modulo this.
   // If nonzero, consecutive nodes share the hosts "h0", "h1" and so on, with ports of their own.
   uint32_t host_count = 0;
+  // The nodes of such a host keep addresses of their own, and only their boot ids are equal.
+  bool uses_containers = false;
   size_t loops_per_node = 1;
   // Each node gets its own name, host and data directory. With a `format_level` of 4, the cluster
   // stays at that level until UpgradeNode has been called for every node.

@@ -21,7 +21,9 @@ Revision SimulatedNode::GetViewRevision() const {
 }
 
 std::string_view SimulatedNode::GetDomainName(FailureDomain domain) const {
-  if (domain == FailureDomain::kHost) return options_.advertised_host;
+  if (domain == FailureDomain::kHost) {
+    return options_.boot_id.empty() ? options_.advertised_host : options_.boot_id;
+  }
   return options_.zone.empty() ? options_.name : options_.zone;
 }
 

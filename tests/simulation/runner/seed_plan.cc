@@ -31,6 +31,7 @@ ClusterOptions DrawClusterOptions(SeededRandom& random) {
       .max_transfer_bytes_per_second = random.DrawOneOf<uint64_t>({0, 0, 100 * kKiB, kMiB})};
   if (options.seed % 4 == 0) options.node.max_node_count_without_relays = 0;
   if (options.seed % 7 < 2) options.host_count = 2 + options.seed % 7;
+  options.uses_containers = options.seed % 3 == 0;
   options.disk.max_latency = random.DrawOneOf<Duration>({100us, 400us, 2ms, 8ms});
   options.network = {.max_latency = random.DrawOneOf<Duration>({60us, 250us, 1ms, 5ms}),
                      .socket_buffer_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB}),

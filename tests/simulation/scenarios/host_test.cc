@@ -131,6 +131,38 @@ TEST(HostScenario, WriteThatTwoCopiesOnOneHostHoldIsNotAcknowledged) {
   EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), "5");
 }
 
+TEST(HostScenario, ContainersOfOneMachineAreOneHost) {
+  Scenario spread("containers on three machines",
+                  {.node_count = 6, .shard_count = 4, .host_count = 3, .uses_containers = true});
+  for (const auto& [id, placement] : spread.GetView().placements) {
+    std::set<std::string> boot_ids;
+    for (const std::string& node : placement.record.nodes) {
+      boot_ids.insert(spread.GetNode(node).options().boot_id);
+    }
+    EXPECT_EQ(boot_ids.size(), 3);
+  }
+}
+
+TEST(HostScenario, WriteThatTwoContainersOfOneMachineHoldIsNotAcknowledged) {
+  Scenario scenario("two containers on one machine",
+                    {.node_count = 3, .shard_count = 1, .host_count = 2, .uses_containers = true});
+  if (scenario.GetPrimaryNode(kShard).name() != "n0") {
+    scenario.RunAdminCommand({"failover", "0", "n0"});
+    scenario.WaitUntilSettled();
+  }
+  // Version 0.4 drops the boot id when it rewrites the record of another node.
+  auto [record, revision] = scenario.GetView().nodes.at("n1");
+  record.boot_id.clear();
+  const auto etcd = scenario.metadata().CreateClient(scenario.client_machine());
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(),
+                                            SwapRecord(*etcd, record, revision)));
+  scenario.RunFor(3s);
+  scenario.InjectFault(FaultKind::kPowerLoss, scenario.GetNode("n2"), 5s);
+  const Duration start_time = scenario.GetElapsedTime();
+  EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  EXPECT_GE(scenario.GetElapsedTime() - start_time, 5s);
+}
+
 TEST(HostScenario, WritesWaitForTheOnlyRemoteVoter) {
   for (const FaultKind kind :
        {FaultKind::kPowerLoss, FaultKind::kDiskStall, FaultKind::kEmptyDisk}) {

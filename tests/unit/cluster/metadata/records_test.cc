@@ -26,8 +26,23 @@ TEST(RecordCodecTest, PreservesEveryField) {
   const SlotSet slots = SlotSet({0}, {9}) | SlotSet(SlotId{16383});
   ExpectRoundTrip(
       ClusterRecord{UINT64_MAX, "seed", 3, 2, 4, {{5}}, 6, 7, {8, 9, {"n1"}}, {{{5}, {10}}}});
-  ExpectRoundTrip(NodeRecord{
-      "n1", {"host", 7000}, "zone", true, true, true, 7, true, true, true, "proof", true});
+  ExpectRoundTrip(NodeRecord{"n1",
+                             {"host", 7000},
+                             "zone",
+                             true,
+                             true,
+                             true,
+                             7,
+                             true,
+                             true,
+                             true,
+                             "proof",
+                             true,
+                             true,
+                             {{3}},
+                             "host id",
+                             "boot id"});
+  ExpectRoundTrip(PortRecord{"host/7000", {{7010, {1}, 7000}, {7012, {1'000'001}, 7000}}});
   ExpectRoundTrip(ShardRecord{
       {1}, slots, {2}, {UINT64_MAX - 1}, {{{7}, "n1", "host", 10, 11, true}}, {3}, {4}, {2}, {1}});
   ExpectRoundTrip(PlacementRecord{{1}, {"a", "b"}, PrimaryRequest{"b", {5}}, 7, {3}});
