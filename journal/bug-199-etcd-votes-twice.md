@@ -23,7 +23,7 @@ no step or stall, the earlier one has stood still. etcd has no vote for it until
 An independent tester (model), clocks, showed that this missed a clock that was already over 0.5 s late, because only the first reading after an agreement counted. Each reading is now compared
 with the previous one. `EtcdDoesNotVoteForALateClockThatStandsStillAgain` fails without that.
 
-**Still open.** Such a member counts as another machine when its host drifts. In `tests/known_bugs/cases/etcd_shares_drifting_clock.py` the shard adopts a clock that is 3 s ahead.
+**What stayed open.** Such a member counted as another machine when its host drifts. On real processes, the shard adopted a clock that was 3 s ahead.
 The nodes get the same readings as if etcd had a third machine and the other node's clocks had run slow: etcd's API does not identify a machine. By reading, a pause still wins too if the other node stalls during it,
 if either node restarts before the clock is corrected, or if it is under a quarter of the time between two readings.
 
@@ -32,4 +32,22 @@ if either node restarts before the clock is corrected, or if it is under a quart
 | Never let etcd break a tie | It ends the case, but breaks the promise that a third machine decides. `OneOfTwoMachinesDrifts` requires that. |
 | Compare etcd's address with the nodes' interfaces | It misses containers, NAT and load balancers. |
 
-The operator avoids the case by naming such a member in `--etcd` by its node's address.
+## Third fix: etcd has no vote
+
+The first rejection was the mistake: it kept a wrong answer to avoid an error. Three patches had each
+tried to infer whether etcd shares a clock, and the readings cannot show that. Now only nodes vote,
+whose hosts are known. That deleted the measurement, the resolution of host names, the refutation, and
+the detection of stopped clocks, which served only to refute etcd.
+
+Asking etcd had a second effect: it gave the witnesses three check intervals before one machine's
+monotonic clock decided a tie. `HaveWitnessesFailed` keeps that delay. The remaining behavior is that
+of the old version with etcd on the nodes' own addresses.
+
+`ClockMonitor` had 816 lines. The polling and the queries over its samples are now `ClockSampler`.
+
+**Cost.** With three nodes, one down and one with a drifted, paused or freshly booted wrong clock,
+commands that depend on the time get `TRYAGAIN` until a third node answers or the clock is corrected.
+
+**Tests.** `EtcdDoesNotVoteForTheDriftOfItsMachine` fails with the vote. `OneOfTwoMachinesDrifts` and
+three others let etcd decide. They now give that part to a fourth node, and expect `TRYAGAIN` from
+three nodes although etcd answers.

@@ -70,5 +70,25 @@ voter could then never have been demoted.
 
 ## What the address does not reveal
 
-Two addresses of one machine, or virtual machines on one hypervisor, look like two hosts. `zone`
-describes those.
+Containers on one machine have an address each, so they counted as separate hosts, and a write could be
+acknowledged on one machine (bug 317). Nodes now publish their kernel's boot id, and `host-id`
+describes what no kernel can know, such as a shared hypervisor.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| `/etc/machine-id` | It belongs to the image, so it is equal on different machines and absent in many containers. |
+| The boot id instead of the address | A node of version 0.4 has none, and one that is still down after a reboot has the old one. Both would stop sharing a host with their neighbours, which the address had shown. |
+| The ids in each `Member` | Version 0.4 drops them at each membership change, and the copy would register again each time. |
+| The same address *or* boot id, from the node records | Chosen. A missing or outdated id falls back to the old rule, so it needs no format level. |
+
+Host ids decide only between two nodes that both have one. While they are being introduced, the nodes
+of a machine thus stay one host. That relation is not transitive, so the code compares pairs, and
+never maps a node to a key.
+
+After a reboot, a container that has not started yet has the old boot id, and looks like another host.
+It cannot acknowledge anything before it has registered the new one. A primary on the same machine
+whose view is outdated at that moment, because it has lost etcd, takes it for remote until the view
+arrives. A repair may also choose that machine for a further copy, which the separation undoes later.
+
+A node at a loopback address publishes no boot id, so that tests can imitate hosts. A third of the
+simulator's seeds with shared hosts now use containers.

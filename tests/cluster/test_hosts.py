@@ -5,6 +5,7 @@ import socketserver
 import threading
 import urllib.request
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
@@ -61,6 +62,60 @@ def test_copies_spread_to_new_hosts_under_load(start_node, start_loaded_cluster)
     expected_hosts = [["127.0.0.1", "127.0.0.2", "127.0.0.3"]] * 2
     wait_until(lambda: list_hosts(cluster) == expected_hosts, "the shards are on three hosts")
     assert cluster.get_status()["placement_detail"] == ""
+
+
+def test_host_id_overrides_the_address(start_node, start_cluster, monkeypatch):
+    cluster = start_cluster(shard_count=1)
+    start_node(cluster, "second", "--bind=127.0.0.2", "--host-id=machine")
+    wait_until(lambda: list_hosts(cluster) == [["127.0.0.1"] * 2 + ["127.0.0.2"]], "the move")
+    monkeypatch.setenv("PINKV_HOST_ID", "machine")
+    start_node(cluster, "third", "--bind=127.0.0.3")
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 5, "the node has registered")
+    cluster.wait_until_healthy()
+    status = cluster.get_status()
+    assert "cannot be spread" in status["placement_detail"]
+    assert [node["host_id"] for node in status["nodes"]] == [""] * 3 + ["machine"] * 2
+    assert {node["boot_id"] for node in status["nodes"]} == {""}
+
+
+def test_node_beyond_loopback_registers_its_boot_id(start_node, start_cluster):
+    cluster = start_cluster(shard_count=1)
+    # This short form leads to 127.0.0.1, but counts as a name.
+    start_node(cluster, "second", "--advertise=127.1")
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "the node has registered")
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    assert cluster.get_status()["nodes"][3]["boot_id"] == boot_id
+
+
+def test_name_of_a_paused_node_is_free_only_after_its_disk_is_declared_lost(
+    start_node, start_cluster
+):
+    cluster = start_cluster(shard_count=1)
+    assert cluster.create_client().execute_command("INCR", "counter") == 1
+    refusal = cluster.run_admin_command("drain-node", "n3", "--disk-lost", check=False)
+    assert refusal.returncode == 1
+    assert "its disk is not lost" in refusal.stderr
+
+    cluster.pause_node("n3")
+    process, log_path = start_node(cluster, "n3")
+    assert process.wait(timeout=60) == 1
+    assert "pinkv drain-node n3 --disk-lost" in log_path.read_text()
+
+    cluster.kill_node("n3")
+    output = cluster.run_admin_command("drain-node", "n3", "--disk-lost", "--wait").stdout
+    assert "No drain was started" in output
+    start_node(cluster, "n3")
+    cluster.wait_until_healthy()
+    assert cluster.create_client().execute_command("INCR", "counter") == 2
+
+
+def test_drain_of_a_lost_disk_rebuilds_its_copies(start_cluster):
+    cluster = start_cluster(node_count=4, shard_count=2)
+    cluster.kill_node("n3")
+    output = cluster.run_admin_command("drain-node", "n3", "--disk-lost", "--wait").stdout
+    assert "Declared the disk of n3 lost" in output
+    cluster.wait_until_healthy()
+    assert [node["disk_lost"] for node in cluster.get_status()["nodes"]] == [0, 0, 1, 0]
 
 
 def test_copy_on_a_new_host_takes_the_frequent_values(start_node, start_cluster):

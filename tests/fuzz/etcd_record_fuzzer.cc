@@ -41,6 +41,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (int edit_count = input.ConsumeIntegralInRange(1, 4); edit_count > 0; --edit_count) {
     EditBytes(input, input.ConsumeIntegralInRange(0, 7) == 7 ? entry.key : entry.value.value());
   }
+  if (const auto ports = DecodeRecord<PortRecord>(entry.key, *entry.value)) {
+    CheckRoundTrips(std::map<int, Versioned<PortRecord>>{{0, {*ports}}});
+  }
   ClusterView view;
   view.ApplyChanges({&entry, 1});
   CheckRoundTrips(view.nodes);

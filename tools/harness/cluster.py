@@ -156,8 +156,10 @@ class LocalCluster:
 
     def get_seeds(self) -> list[str]:
         """Returns each node's seed address, in the order of node_names."""
-        stride = json.loads((self.directory / "cluster.json").read_text())["port_stride"]
-        return [f"{LOOPBACK_HOST}:{port}" for port in self.ports[::stride][: len(self.node_names)]]
+        layout = json.loads((self.directory / "cluster.json").read_text())
+        blocks = enumerate(self.ports[:: layout["port_stride"]])
+        ports = [port for block, port in blocks if block not in layout.get("skipped_blocks", [])]
+        return [f"{LOOPBACK_HOST}:{port}" for port in ports[: len(self.node_names)]]
 
     def run_admin_command(
         self, *arguments: object, check: bool = True, timeout: float = 600
