@@ -49,5 +49,5 @@ of the old version with etcd on the nodes' own addresses.
 commands that depend on the time get `TRYAGAIN` until a third node answers or the clock is corrected.
 
 **Tests.** `EtcdDoesNotVoteForTheDriftOfItsMachine` fails with the vote. `OneOfTwoMachinesDrifts` and
-three others let etcd decide. They now give that part to a fourth node, and expect `TRYAGAIN` from
-three nodes although etcd answers.
+five others let etcd decide. They now give that part to a third machine's node, and expect `TRYAGAIN`
+without one, although etcd answers.

@@ -77,6 +77,12 @@ class ClockConfirmationScenario : public ClockScenario {
                 HasSubstr("TRYAGAIN"));
     EXPECT_THAT(RunAdminCommand({"status"}), HasSubstr("unconfirmed_clock"));
   }
+  void ExpectOnlyAThirdNodeToDecide() {
+    ExpectTimeDependentRequestsToFail();
+    for (SimulatedNode& node : nodes()) node.Start();
+    EXPECT_LE(MeasureMaxErrorMillis(3s), 500);
+    ExpectCartAndWorkingDeadlines();
+  }
 };
 
 TEST(ClockConfirmationScenario, JumpOfBothClocksDoesNotConfirmItself) {
@@ -100,7 +106,7 @@ TEST(ClockConfirmationScenario, OneOfTwoMachinesJumpsRepeatedly) {
       ClockScenario::JumpBothClocks(node, 4s);
       EXPECT_LE(scenario.MeasureMaxErrorMillis(5s), 500);
     }
-    scenario.ExpectCartAndWorkingDeadlines();
+    scenario.ExpectOnlyAThirdNodeToDecide();
   }
 }
 
@@ -345,7 +351,7 @@ TEST(ClockConfirmationScenario, RestartedCopyDoesNotAdoptAClockThatDriftedAlone)
   EXPECT_LE(scenario.MeasureMaxErrorMillisUnderDrift(scenario.GetPrimary(), 30s), 1000);
   replica.Start();
   EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 500);
-  scenario.ExpectCartAndWorkingDeadlines();
+  scenario.ExpectOnlyAThirdNodeToDecide();
 }
 
 TEST(ClockConfirmationScenario, SlowLinksConfirmASmallStep) {
