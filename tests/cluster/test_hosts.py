@@ -203,5 +203,6 @@ def test_name_stays_with_a_server_that_refuses_the_newcomer(start_node, cluster)
     assert exit_code == 1
     assert "does not accept this node's credentials" in log_path.read_text()
 
+    cluster.run_admin_command("drain-node", "n3", "--disk-lost")
     process, log_path = start_node(cluster, "n3")
     wait_until(lambda: "opened copy" in log_path.read_text(), "the newcomer replaces the dead node")

@@ -78,7 +78,8 @@ class ClockConfirmationScenario : public ClockScenario {
     EXPECT_THAT(RunAdminCommand({"status"}), HasSubstr("unconfirmed_clock"));
   }
   void ExpectOnlyAThirdNodeToDecide() {
-    ExpectTimeDependentRequestsToFail();
+    EXPECT_THAT(Call({"SET", MakeKey("lock"), "1", "PX", "500"}), HasSubstr("TRYAGAIN"));
+    EXPECT_TRUE(HasCart());
     for (SimulatedNode& node : nodes()) node.Start();
     EXPECT_LE(MeasureMaxErrorMillis(3s), 500);
     ExpectCartAndWorkingDeadlines();
