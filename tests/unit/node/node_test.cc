@@ -382,9 +382,13 @@ TEST_F(NodeTest, OnlyTheCurrentDiskOfANameChangesItsAddress) {
     StartNode(to, "n2");
   };
   const Json copy_id = GetCopyStatus("n2")["id"];
+  // Another shard has had the copy's port at the new address.
+  const PortRecord ports{"moved/7000", {{7010, {9}, 7000}}};
+  ASSERT_TRUE(simulation_.RunTask(client_, SwapRecord(*etcd_.CreateClient(client_), ports, 0)));
   KillNode("n2");
   move_disk("n2", "moved");
   ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(GetCopyStatus("n2")["address"], "moved:7012");
   EXPECT_EQ(GetCopyStatus("n2")["id"], copy_id);
 
   KillNode("moved");
