@@ -61,3 +61,7 @@ and the first attempt at one block already failed. The cause was not established
 
 Two dependences on timing remain, by reading. A copy does not wait for another one's second attempt at a block. And it does not wait for a copy that has been down long enough to lose its vote.
 Since [bug 289](bug-289-small-block-loses-whole-collection.md), a marker at least keeps the members that other runs prove.
+
+**Closed by a redesign.** Each entry now has a checksum, and a repair [unites what all copies can read](range-repair-rule.md). A destroyed entry that was
+overwritten hides nothing, because the member count then matches. The known-bug case is now `RangeLossScenario.DestroyedEntryThatWasOverwrittenHidesNothing`.
+What remains is a member whose newest entry is destroyed on every copy, or that an entry with a destroyed name may have replaced on every copy.

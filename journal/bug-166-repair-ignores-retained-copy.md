@@ -41,3 +41,8 @@ The wait costs availability: a shard with one working voter, a damaged range blo
 **Considered, not built.** The marker could keep the damaged block's checksum, so that a later search could rebuild it. That
 proves only the block: it is the interval's content only if no other run or memtable had an entry there, and marking the loss discards those.
 Waiting beyond `repair-delay` would bring back bug 40 for a node that never returns.
+
+**Closed by a redesign.** Each extent now stores its last change, so a closed copy [proves a marked interval](range-repair-rule.md#proof-by-log-position) by the cut of its
+checkpoint. The objection above was wrong: that needs the epoch history, not the log in between. The known-bug case is now
+`RangeLossScenario.RetainedCopyEndsAMarkedLossAndRevivesNoMember`, and `RetainedCopyFromBeforeTheLastChangeProvesNothing` covers an overwrite and a restore.
+A copy that was closed before the last change of the damaged extent still proves nothing once the loss is marked.

@@ -21,3 +21,7 @@ the block's checksum and other bytes of its chunk. If that holds for every copy,
 **Rejected, by reading the code.** Dropping the block would show the fillers as members and the lost members as absent. Taking another copy's markers without a checksum is wrong too, since
 each copy's intervals follow its own blocks. Marking every key space with a filler or an unreadable block as wholly lost keeps the shard up, but such a copy then tells the others that it cannot
 read data which it has. With different damage on each copy, the rewrite would discard members that are intact elsewhere.
+
+**Closed.** From format level 5 a checkpoint's manifest, which has a duplicate, holds a second instance of the markers. A copy that cannot read a marker block takes them from there,
+and the repair of that slot writes new ones. `CopiesOpenWithDamageInTheChunkOfARangeMarker` has two more cases, with the block destroyed on every copy. The correction above remains for
+older checkpoints and for imports.

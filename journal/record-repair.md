@@ -93,6 +93,8 @@ wrong bytes, so they are not corrected.
 
 ### Rebuilding a block
 
+The version policies and the chunk search below were [replaced](range-repair-rule.md) later.
+
 Bugs 125 and 166 both had the data somewhere, and no proof that it was current. The damaged block's own checksum is such a proof, whatever the source.
 Its index gives its key interval, size, total weight and filter. The local layers give each key's state before it, and for keys that a newer layer has, whether they
 existed after it. Other copies supply the values. Six policies choose among a key's versions, and each resulting sequence replaces either the whole block or one

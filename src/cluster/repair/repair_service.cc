@@ -21,6 +21,9 @@ constexpr Duration kApplyTimeout = 5s;
 constexpr Duration kConnectionReuseTime = 5s;
 // The repair is then deferred, and starts its slot again.
 constexpr Duration kClosedCopyOpenTimeout = 1min;
+// Without a quorum the log is never replayed, and the sync that gives the shard one needs the
+// repair.
+constexpr Duration kReplayTimeout = 10s;
 constexpr Duration kReleasePollInterval = 1s;
 constexpr Duration kRepairPollInterval = 20ms;
 constexpr Duration kMinAuditInterval = 10s;
@@ -81,6 +84,8 @@ Task<> RepairService::Run(CopyContext& context, Replicator& replicator) {
   context_ = &context;
   replicator_ = &replicator;
   store_.emplace(context.store);
+  replay_end_ = context.store.log().end().address;
+  replay_deadline_ = runtime_.Now() + kReplayTimeout;
   const absl::Cleanup detach = [this] { context_ = nullptr; };
   TaskScope scope(runtime_);
   scope.Spawn(DriveRepairs());
@@ -151,7 +156,10 @@ Task<Result<MemberPage>> RepairService::FetchMembers(MemberInterval interval) {
   MemberPage& page = reply.members.page;
   CO_RETURN_IF_ERROR(CheckPrefix(page.interval, interval));
   page.damage = std::move(reply.damage);
-  if (page.damage) co_return co_await UnitePages(std::move(page), std::move(damaged));
+  if (page.damage) {
+    CO_RETURN_IF_ERROR(CheckLogIsReplayed());
+    co_return co_await UnitePages(std::move(page), std::move(damaged));
+  }
   CO_RETURN_IF_ERROR(co_await AdvancePages({&reply.members, 1}));
   co_return std::move(page);
 }
@@ -345,6 +353,14 @@ bool RepairService::CanMarkLoss() const { return context_ != nullptr; }
 Status RepairService::CheckRunning() const {
   if (context_ != nullptr && !context_->store.failure()) return {};
   return MakeError(ErrorCode::kUnavailable, "the copy is not connected to its shard");
+}
+
+Status RepairService::CheckLogIsReplayed() const {
+  RETURN_IF_ERROR(CheckRunning());
+  if (context_->store.applied().address >= replay_end_ || runtime_.Now() >= replay_deadline_)
+    return {};
+  return MakeError(ErrorCode::kUnavailable, "the log up to address {} may replace the damaged data",
+                   replay_end_);
 }
 
 EpochHistory RepairService::GetAppliedHistory() const {

@@ -76,6 +76,8 @@ class RepairService final : public RepairSource {
   Task<Result<MemberPage>> UnitePages(MemberPage united, std::vector<RepairReply> damaged);
   // Brings `pages` to the address that is applied when the task ends.
   Task<Status> AdvancePages(std::span<VersionedPage> pages);
+  // Fails shortly after a restart, until the records that the log had then are applied.
+  Status CheckLogIsReplayed() const;
   EpochHistory GetAppliedHistory() const;
   // Fails unless `address` is applied soon.
   Task<Status> WaitUntilApplied(LogAddress address);
@@ -97,6 +99,8 @@ class RepairService final : public RepairSource {
   CopyContext* context_ = nullptr;
   Replicator* replicator_ = nullptr;
   std::optional<StoreRepair> store_;
+  LogAddress replay_end_;
+  MonotonicTime replay_deadline_;
   CopyId last_source_;
   // A repair may need thousands of records, so one connection stays open for the next request.
   std::unique_ptr<PeerConnection> idle_connection_;

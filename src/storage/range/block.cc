@@ -107,7 +107,9 @@ size_t Block::Bisect(std::string_view key, EntryRange range) const {
 }
 
 void BlockBuilder::Add(const Entry& entry) {
-  if (empty()) buffer_.resize(std::max(GetSizeWith(entry), kTargetBlockBytes));
+  if (const size_t size = GetSizeWith(entry); size > buffer_.size()) [[unlikely]] {
+    buffer_.resize(std::max(size, kTargetBlockBytes));
+  }
   weight_sum_ += entry.weight;
   directory_.push_back({static_cast<uint16_t>(data_size_), static_cast<int16_t>(weight_sum_)});
 

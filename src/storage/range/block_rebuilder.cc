@@ -6,6 +6,7 @@
 #include "storage/log/damaged_file.h"
 #include "storage/range/bit_correction.h"
 #include "storage/range/damaged_block.h"
+#include "storage/range/overwritten_entries.h"
 
 namespace pinkv::range {
 namespace {
@@ -183,6 +184,7 @@ Task<Result<std::string>> BlockRebuilder::RebuildBlock(SlotId slot, PageBlock bl
       return damaged.group == block.group && damaged.block_index == block.block_index;
     });
   };
+  OverwrittenEntries overwritten(block, stored);
   DamagedBlock damaged(block, file.salt(), std::move(stored));
   PageReader reader(context_, BlockCheck::kChecksumOnly);
   for (MemberInterval remaining = block.GetInterval(slot);;) {
@@ -192,8 +194,15 @@ Task<Result<std::string>> BlockRebuilder::RebuildBlock(SlotId slot, PageBlock bl
     const auto layer = std::ranges::find_if(layers, has_block);
     if (layer == layers.end()) co_return std::string();  // It is readable, or has been replaced.
     AddVersions(damaged, page, {std::next(layer), layers.end()});
+    // In a lost interval, a key's weights need not sum to its membership.
+    MemberInterval prefix = page.interval;
+    if (!lost_.LimitToUniformPrefix(prefix))
+      overwritten.AddPage(prefix, layers, layer - layers.begin());
     if (page.interval.end == remaining.end) break;
     remaining.begin = std::move(*page.interval.end);
+  }
+  if (std::string substitute = overwritten.BuildSubstitute(); !substitute.empty()) {
+    co_return substitute;
   }
   co_return co_await damaged.Rebuild(context_.runtime);
 }

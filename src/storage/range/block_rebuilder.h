@@ -3,6 +3,7 @@
 //
 // Invariant: no version is trusted. A rebuilt block is used only if it has the 64-bit checksum that
 // the damaged block stores. In an unsalted file, PageReader also requires those of its chunks.
+// OverwrittenEntries has another proof, and uses no other copy.
 #pragma once
 
 #include <functional>
@@ -18,9 +19,11 @@ class BlockRebuilder {
   // Calls the visitor once, with the memtables' committed entries of a key space.
   using MemtableVisitor = std::function<void(const KeySpace&, absl::FunctionRef<void(Slices&)>)>;
 
-  BlockRebuilder(StorageContext& context, const RunSet& runs, MemtableVisitor visit_memtables)
+  BlockRebuilder(StorageContext& context, const RunSet& runs, const LostRanges& lost,
+                 MemtableVisitor visit_memtables)
       : context_(context),
         runs_(runs),
+        lost_(lost),
         visit_memtables_(std::move(visit_memtables)),
         mutex_(context.runtime, 1),
         task_(context.runtime) {}
@@ -48,6 +51,7 @@ class BlockRebuilder {
 
   StorageContext& context_;
   const RunSet& runs_;
+  const LostRanges& lost_;
   MemtableVisitor visit_memtables_;
   Semaphore mutex_;
   TaskScope task_;

@@ -233,6 +233,8 @@ Task<std::string> DamagedBlock::SearchEdits(Executor& executor) const {
 
 // No other copy may have the version in the damaged byte, if it has been overwritten or removed.
 Task<std::string> DamagedBlock::CorrectUnconfirmedByte(Executor& executor) const {
+  // One wrong byte leaves one gap.
+  if (block_.gaps.size() != 1) co_return "";
   std::vector<FileRange> ranges = {{0, stored_.size()}};
   bool has_directory = false;
   for (const auto& [key, choice] : choices_) {

@@ -89,9 +89,11 @@ Task<Status> AddMarkers(StorageContext& context, SlotId slot, RunSlice slice,
 
 }  // namespace
 
-Task<Result<LostRanges>> LoadLostRanges(StorageContext& context, std::span<const RunRef> runs) {
+Task<Result<LostRanges>> LoadLostRanges(StorageContext& context, std::span<const RunRef> runs,
+                                        const std::optional<RangeMetadata>& metadata) {
   Result<LostRanges> verified = co_await LostRanges::Load(context, runs);
   if (verified || context.repair == nullptr || !IsMediaError(verified.error())) co_return verified;
+  if (metadata) co_return LostRanges::Decode(metadata->loss_markers);
 
   std::map<std::string, std::string> markers;
   for (const RunRef& run : runs) {

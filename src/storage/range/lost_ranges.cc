@@ -20,6 +20,10 @@ std::string MakeFillerKey(const MemberInterval& interval, uint64_t index) {
   return key;
 }
 
+std::pair<std::string, std::string> EncodeMarker(const LostInterval& loss) {
+  return {Encode<MemberInterval>(loss), Encode(loss.member_count)};
+}
+
 }  // namespace
 
 bool LostInterval::IsFillerKey(std::string_view key) const {
@@ -76,6 +80,12 @@ Result<LostRanges> LostRanges::Decode(const std::map<std::string, std::string>& 
     std::ranges::sort(intervals, {}, &MemberInterval::begin);
   }
   return lost;
+}
+
+std::map<std::string, std::string> LostRanges::EncodeMarkers() const {
+  std::map<std::string, std::string> markers;
+  for (const LostInterval& loss : List()) markers.insert(EncodeMarker(loss));
+  return markers;
 }
 
 bool LostRanges::HasSlot(SlotId slot) const {
@@ -135,7 +145,7 @@ Task<Result<RunRef>> WriteLosses(StorageContext& context, BlockCache& cache,
       writer.Add(GetKeySpace(loss), {MakeFillerKey(loss, index), value, 1});
     }
     if (loss.end) loss.end = std::max(*loss.end, MakeFillerKey(loss, loss.member_count));
-    markers.emplace(Encode<MemberInterval>(loss), Encode(loss.member_count));
+    markers.insert(EncodeMarker(loss));
     if (++loss_index < losses.size() && losses[loss_index].slot == loss.slot) continue;
     for (const auto& [key, member_count] : std::exchange(markers, {})) {
       writer.Add({{loss.slot, kLostRangeCollection}}, {key, member_count, 1});

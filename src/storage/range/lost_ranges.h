@@ -37,6 +37,7 @@ class LostRanges {
   static Task<Result<LostRanges>> Load(StorageContext& context, std::span<const RunRef> runs);
   // `markers` has the entries of kLostRangeCollection.
   static Result<LostRanges> Decode(const std::map<std::string, std::string>& markers);
+  std::map<std::string, std::string> EncodeMarkers() const;
 
   // Disjoint, and in key order.
   std::span<const LostInterval> Find(const KeySpace& space) const {

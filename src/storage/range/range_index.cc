@@ -31,10 +31,11 @@ constexpr uint64_t kMemtableBytesPerRecord = 96;
 
 }  // namespace
 
-Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files) {
+Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files,
+                                             std::optional<RangeMetadata> metadata) {
   CO_ASSIGN_OR_RETURN(auto runs,
                       co_await range::LoadRuns(context.runtime, std::move(files), context.repair));
-  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LoadLostRanges(context, runs));
+  CO_ASSIGN_OR_RETURN(auto lost, co_await range::LoadLostRanges(context, runs, metadata));
   co_return RangeImport{std::move(runs), std::move(lost)};
 }
 
@@ -207,8 +208,10 @@ std::optional<RangeMetadata> RangeIndex::Freeze() {
   RotateMemtable();
   flush_queue_.BeginSnapshot();
   checkpoint_files_.clear();
-  const range::ImportPositions& imports = changes_.PruneImports(runs_.GetRuns());
-  return imports.empty() ? std::nullopt : std::optional(RangeMetadata{imports});
+  if (!context_.is_format_level_5_enabled) return std::nullopt;
+  RangeMetadata metadata{changes_.PruneImports(runs_.GetRuns()), lost_.EncodeMarkers()};
+  if (metadata.import_positions.empty() && metadata.loss_markers.empty()) return std::nullopt;
+  return metadata;
 }
 
 Task<Result<FileSet>> RangeIndex::Flush() {

@@ -38,8 +38,10 @@ struct RangeImport {
   range::LostRanges lost;
 };
 
-// `files` are the kRangeRun files of an export.
-Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files);
+// `files` are the kRangeRun files of an export. `metadata` is that of a checkpoint of exactly
+// these files.
+Task<Result<RangeImport>> PrepareRangeImport(StorageContext& context, FileSet files,
+                                             std::optional<RangeMetadata> metadata = {});
 
 struct RangeStatistics {
   size_t run_count = 0;

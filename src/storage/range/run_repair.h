@@ -26,7 +26,7 @@ class RunRepair {
         runs_(runs),
         lost_(lost),
         hooks_(std::move(hooks)),
-        rebuilder_(context, runs, hooks_.visit_memtables),
+        rebuilder_(context, runs, lost, hooks_.visit_memtables),
         task_(context.runtime) {}
 
   // Starts the next repair that is due. Returns false if no run has a damaged file.

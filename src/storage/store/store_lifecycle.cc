@@ -228,7 +228,8 @@ Task<Status> StoreImpl::OpenIndexes(const CheckpointParts& parts, Task<Status> o
   RangeImport ranges;
   const auto open_log_and_ranges = [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await open_log);
-    CO_ASSIGN_OR_RETURN(ranges, co_await PrepareRangeImport(core_.context, parts.range_files));
+    CO_ASSIGN_OR_RETURN(ranges, co_await PrepareRangeImport(core_.context, parts.range_files,
+                                                            parts.metadata.ranges));
     co_return Status{};
   };
   // Both run to their end, so that the reported error does not depend on timing.

@@ -833,8 +833,8 @@ TEST(DataLossScenario, CopiesOpenWithDamageInTheChunkOfARangeMarker) {
     size_t byte_count;
     size_t copy_count;
   };
-  for (const Case& damage :
-       {Case{false, 0, 4, 3}, Case{true, 16, 1, 3}, Case{true, 16, 4, 1}, Case{true, 0, 16, 2}}) {
+  for (const Case& damage : {Case{false, 0, 4, 3}, Case{true, 16, 1, 3}, Case{true, 16, 4, 1},
+                             Case{true, 0, 16, 2}, Case{true, 16, 4, 3}, Case{true, 0, 40, 3}}) {
     DamageScenario scenario("marker chunk", DataKind::kHash);
     const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
     for (SimulatedNode* node : nodes) scenario.DamageItem(*node, 9'000);

@@ -180,16 +180,14 @@ class RangeLossScenario : public Scenario {
     }
   }
 
-  // Makes the copy of the returned node too old for the log. The node stays down.
-  SimulatedNode& OutdateReplica() {
-    SimulatedNode& lagging = *ListCopyNodes().back();
-    lagging.Crash();
+  // Makes the copy of `lagging` too old for the log. The node stays down.
+  void OutdateCopy(SimulatedNode& lagging) {
+    if (lagging.is_running()) lagging.Crash();
     RunFor(3s);
     for (int index = 0; index < 600; ++index) {
       CallPrimary({"SET", MakeKey("filler"), std::string(20'000, 'x')});
       RunFor(20ms);
     }
-    return lagging;
   }
   std::vector<SimulatedNode*> ListCopyNodesExcept(const SimulatedNode& excluded) {
     std::vector<SimulatedNode*> copy_nodes = ListCopyNodes();
@@ -337,7 +335,8 @@ TEST(RangeLossScenario, RetainedCopyEndsAMarkedLossAndRevivesNoMember) {
   RangeLossScenario scenario("late retained copy", 2000, MakeSmallLogOptions());
   scenario.WriteFields(0, 20);
   scenario.TakeCheckpoints();
-  SimulatedNode& lagging = scenario.OutdateReplica();
+  SimulatedNode& lagging = *scenario.ListCopyNodes().back();
+  scenario.OutdateCopy(lagging);
   const std::vector<SimulatedNode*> voters = scenario.ListCopyNodesExcept(lagging);
   scenario.DestroyEntries(voters, {"7"});
   for (SimulatedNode* node : voters)
@@ -355,6 +354,30 @@ TEST(RangeLossScenario, RetainedCopyEndsAMarkedLossAndRevivesNoMember) {
   scenario.ExpectLostFields({});
 }
 
+// The voters' memtables cancel both records, so only the member count shows the removal.
+TEST(RangeLossScenario, RetainedCopyRevivesNoMemberWhoseRemovalLeftNoEntry) {
+  ClusterOptions options = MakeSmallLogOptions();
+  options.node.checkpoint_interval = 10s;
+  RangeLossScenario scenario("cancelled removal", 2000, options);
+  scenario.WriteFields(0, 20);
+  scenario.TakeCheckpoints();
+  SimulatedNode& lagging = *scenario.ListCopyNodes().back();
+  scenario.ChangeField("transient", /*is_removal=*/false);
+  scenario.TakeCheckpoint(lagging);
+  lagging.Crash();
+  ASSERT_TRUE(scenario.ChangeField("transient", /*is_removal=*/true));
+  scenario.OutdateCopy(lagging);
+  const std::vector<SimulatedNode*> voters = scenario.ListCopyNodesExcept(lagging);
+  scenario.DestroyEntries(voters, {"7"});
+  for (SimulatedNode* node : voters) scenario.ListLostFields(*node);
+  lagging.Start();
+  scenario.RunFor(60s);
+  for (SimulatedNode* node : scenario.ListCopyNodes()) {
+    EXPECT_THAT(scenario.ReadField(*node, "transient"), Not(HasSubstr("<value")));
+  }
+  EXPECT_FALSE(scenario.RunAdminCommand({"status"}).contains("damaged_file"));
+}
+
 TEST(RangeLossScenario, RetainedCopyFromBeforeTheLastChangeProvesNothing) {
   for (const bool is_restored : {false, true}) {
     RangeLossScenario scenario(fmt::format("older retained copy {}", is_restored), 2000,
@@ -366,7 +389,8 @@ TEST(RangeLossScenario, RetainedCopyFromBeforeTheLastChangeProvesNothing) {
       scenario.ChangeField("7", /*is_removal=*/false);
       scenario.TakeCheckpoints();
     }
-    SimulatedNode& lagging = scenario.OutdateReplica();
+    SimulatedNode& lagging = *scenario.ListCopyNodes().back();
+    scenario.OutdateCopy(lagging);
     if (is_restored) {
       ASSERT_TRUE(scenario.RunRestore());
       scenario.model() = saved_model;
