@@ -62,6 +62,7 @@ counting 60 one-second intervals.
 | Replying null | The callers of plain blocks never check for it. |
 | Letting the first abort end the watch | On a busy key an unrelated block would use it up, just where it matters. |
 | Ending the watch with a null reply | ioredis sends the block again if that reply is lost. The watch ends when the client sends more. |
+| Abandoning a watch when its session ends | This was the first version. A session outlives its client while a reply waits for a commit, which is just when clients time out and send the block again. `BlockThatIsRepeatedWhileItsFirstReplyIsHeldIsAborted` lost the newer write. The end of the input counts now. |
 | Redirecting a WATCH whose record is discarded | This was the first draft. The connection kept a modified watch that its client did not know of, so a later plain block would have got null. Like a write with an unknown outcome, it closes the connection. |
 
 Not built: a former primary could tell its successor that a watch has ended with null. That would

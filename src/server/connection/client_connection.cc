@@ -93,7 +93,7 @@ class RequestPipeline {
         break;
       has_new_input = true;
       session_.replies.EndReceive();
-      if (session_.failed_watch && session_.replies.IsIdle()) EndWatch(session_.failed_watch);
+      if (session_.exec_watch && session_.replies.IsIdle()) EndWatch(session_.exec_watch);
       session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
       session_.routing.clock_check_version.reset();
       if (!session_.replies.is_draining_input()) session_.routing.deadline = kNoDeadline;

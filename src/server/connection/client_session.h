@@ -143,9 +143,9 @@ struct ClientSession final : ClientState {
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();
 
-  // That of an EXEC that did not run, until the client sends more after its reply. A client that
-  // has missed the reply may send the block again.
-  std::unique_ptr<KeyWatch> failed_watch;
+  // That of the last EXEC. If its block does not run, it lasts until the client sends more after
+  // the reply, because a client that has missed the reply may send the block again.
+  std::unique_ptr<KeyWatch> exec_watch;
   SlotId watched_slot;  // Of the last WATCH.
   // Set when a null reply has hidden a redirect, which the retry must get even on a replica.
   bool next_watch_needs_primary = false;

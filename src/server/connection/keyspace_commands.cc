@@ -336,7 +336,6 @@ Task<Status> HandleFlush(ServerRequest& request) {
         co_await copy->store.DeleteAllKeys([copy] { return copy->migrator.CheckSlotsAreKnown(); });
   } while (!address && copy->replicator.role() != ServingRole::kPrimary);
   if (!address) co_return MakeStoreError(address.error());
-  request.session.replies.set_last_write_address(*address);
   request.condition = {.barrier = copy->replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .kind = ReplyCondition::kWrite};
   request.reply.WriteOk();

@@ -99,15 +99,13 @@ Task<Status> HandleExec(ServerRequest& request) {
   ClientSession& session = request.session;
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   std::unique_ptr<MultiBlock> block = std::move(session.multi);
-  std::unique_ptr<KeyWatch> watch = std::move(session.watch);
-  const absl::Cleanup keep_watch = [&] {
-    if (std::exchange(session.is_exec_restartable, false)) {
-      session.multi = std::move(block);
-      session.watch = std::move(watch);
-    } else if (watch != nullptr) {
-      EndWatch(session.failed_watch);
-      session.failed_watch = std::move(watch);
-    }
+  EndWatch(session.exec_watch);
+  session.exec_watch = std::move(session.watch);
+  const KeyWatch* watch = session.exec_watch.get();
+  const absl::Cleanup restore_for_restart = [&] {
+    if (!std::exchange(session.is_exec_restartable, false)) return;
+    session.multi = std::move(block);
+    session.watch = std::move(session.exec_watch);
   };
   session.may_request_write = block->has_write_command;
   // The reply queue must not refuse an earlier read while it lacks this block's committed write.
@@ -120,13 +118,13 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (block->has_several_slots) co_return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);
   bool is_aborted = block->is_aborted;
   if (!is_aborted) {
-    request.condition = co_await ExecuteMultiBlock(session, *block, watch.get(), request.reply);
-    if (ReplacesRefusalWithNull(session, watch.get(), block->slot.value_or(session.watched_slot))) {
+    request.condition = co_await ExecuteMultiBlock(session, *block, watch, request.reply);
+    if (ReplacesRefusalWithNull(session, watch, block->slot.value_or(session.watched_slot))) {
       request.condition.null_reply_protocol = session.protocol;
       is_aborted = request.condition.outcome == ReplyCondition::kRefusal;
     }
     // The record follows the block's own, so it commits only if the block does.
-    if (request.condition.outcome == ReplyCondition::kResult) EndWatch(watch);
+    if (request.condition.outcome == ReplyCondition::kResult) EndWatch(session.exec_watch);
   }
   if (is_aborted) {
     request.reply.Truncate(0);

@@ -117,7 +117,6 @@ class ReplyQueue {
 
   // Of the connection's last write. Zero if there is none, or if a successor has discarded it.
   LogAddress last_write_address() const { return last_write_address_; }
-  void set_last_write_address(LogAddress address) { last_write_address_ = address; }
 
   // Stops the execution of requests. The finished replies are still sent.
   void Close();

@@ -16,8 +16,7 @@ KeyWatch::KeyWatch(Store& store, MemoryQuota* quota)
 }
 
 KeyWatch::~KeyWatch() {
-  for (const SlotId slot : logged_slots_)
-    store_.core_.logged_watches.Abandon({slot, logged_number_});
+  AbandonLoggedWatch();
   store_.watches_.ReleaseWatcher(store_.core_.runtime, std::move(watcher_));
 }
 
@@ -38,6 +37,12 @@ Result<LogAddress> KeyWatch::LogKeys(SlotId slot, std::span<const Key> keys, uin
 void KeyWatch::EndLoggedWatch() {
   for (const SlotId slot : std::exchange(logged_slots_, {})) {
     store_.watch_logger_.EndWatch({slot, logged_number_});
+  }
+}
+
+void KeyWatch::AbandonLoggedWatch() {
+  for (const SlotId slot : logged_slots_) {
+    store_.core_.logged_watches.Abandon({slot, logged_number_});
   }
 }
 

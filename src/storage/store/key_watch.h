@@ -39,6 +39,8 @@ class KeyWatch {
   Result<LogAddress> LogKeys(SlotId slot, std::span<const Key> keys, uint64_t host_hash);
   // Declares that the client will send no block that relies on this watch.
   void EndLoggedWatch();
+  // Declares that the client may send such a block on another connection.
+  void AbandonLoggedWatch();
   // Transaction::IsModified also considers expiry.
   bool is_written() const { return watcher_->is_modified; }
   size_t key_count() const { return key_count_; }

@@ -235,6 +235,21 @@ TEST(WatchScenario, BlockWhoseNullReplyWasLostIsAborted) {
   EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "EXECABORT");
 }
 
+TEST(WatchScenario, BlockThatIsRepeatedWhileItsFirstReplyIsHeldIsAborted) {
+  WatchScenario scenario("held null reply");
+  TestClient writer = scenario.Connect();
+  {
+    TestClient client = scenario.Watch(scenario.key);
+    scenario.GetPrimary().disk().Stall(300ms);
+    writer.Send("SET " + scenario.key + " newer");
+    scenario.RunFor(10ms);
+    client.socket().Send("MULTI\r\nSET " + scenario.key + " outdated\r\nEXEC\r\n");
+    scenario.RunFor(50ms);
+  }
+  scenario.RunFor(10ms);
+  EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "EXECABORT");
+}
+
 TEST(WatchScenario, UncommittedWriteModifiesAnAbandonedWatch) {
   WatchScenario scenario("uncommitted writes");
   const std::string board = scenario.MakeKey("board");
