@@ -99,4 +99,4 @@ slot. The script now refreshes its slot map.
 
 **Tests.** `WatchScenario` has a reset, a planned failover, a crash, power losses, a full sync and
 migrations. In the random seeds, half of the watching clients of primaries follow a new primary before
-their block.
+their block. With the check removed (`ignore-abandoned-watch.patch`), 7 of the first 300 seeds fail.
