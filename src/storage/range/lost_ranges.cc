@@ -146,7 +146,8 @@ Task<Result<RunRef>> WriteLosses(StorageContext& context, BlockCache& cache,
     }
     if (loss.end) loss.end = std::max(*loss.end, MakeFillerKey(loss, loss.member_count));
     markers.insert(EncodeMarker(loss));
-    if (++loss_index < losses.size() && losses[loss_index].slot == loss.slot) continue;
+    ++loss_index;
+    if (loss_index < losses.size() && losses[loss_index].slot == loss.slot) continue;
     for (const auto& [key, member_count] : std::exchange(markers, {})) {
       writer.Add({{loss.slot, kLostRangeCollection}}, {key, member_count, 1});
     }

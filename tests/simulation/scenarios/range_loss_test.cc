@@ -7,6 +7,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/serialization.h"
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/backup_workload.h"
 #include "storage/log/damaged_file.h"
@@ -205,13 +207,23 @@ class RangeLossScenario : public Scenario {
         .directory = "/backup", .scratch_directory = "/scratch", .replaces_keys = true};
     BackupProgress progress;
     SlotSet slots;
-    return simulation().RunTask(client_machine(), RestoreBackup(access_, options, progress, slots),
+    // MakeClusterAccess asks a random node, which may be down.
+    ClusterAccess access = access_;
+    access.fetch_layout = [this] { return FetchLayoutFromPrimary(); };
+    return simulation().RunTask(client_machine(), RestoreBackup(access, options, progress, slots),
                                 10min);
   }
 
   std::map<std::string, std::optional<std::string>>& model() { return model_; }
 
  private:
+  Task<Result<ClusterLayout>> FetchLayoutFromPrimary() {
+    const Endpoint endpoint = GetPrimaryNode(GetOwner()).GetSeedEndpoint();
+    CO_ASSIGN_OR_RETURN(const std::string reply,
+                        co_await CallAdminCommand(client_machine(), endpoint, {"layout"}, 1s));
+    co_return Decode<ClusterLayout>(reply);
+  }
+
   std::string MakeValue() { return fmt::format("<value {:08}>", ++value_count_); }
 
   static void AddEntries(SimulatedNode& node, const range::PageBlock& block,

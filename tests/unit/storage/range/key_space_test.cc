@@ -88,7 +88,9 @@ TEST(KeySpaceTest, MatchesAModelThroughRollbacksMergesAndRestarts) {
       Change change{.space_id = space_id, .key = std::to_string(random() % 600)};
       if (content.contains(change.key)) change.old_value = content[change.key];
       if (!change.old_value || random() % 3 != 0) {
-        change.new_value = HasValues(space_id) ? std::string(random() % 70, 'a' + step % 26) : "";
+        change.new_value = HasValues(space_id)
+                               ? std::string(random() % 70, static_cast<char>('a' + step % 26))
+                               : "";
       }
       SetValue(content, change.key, change.new_value);
       harness.index->Stage(staged.emplace_back(std::move(change)).ToRecord());

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "simulation/environment/seeded_random.h"
 #include "storage/range/bloom_filter.h"
 #include "storage/range/key_encoding.h"
 
@@ -48,7 +49,7 @@ TEST_F(PageBlockTest, ExactlyTheUndamagedEntriesSurviveAndTheOthersStayHidden) {
   const auto get_parts = [](const Entry& entry) {
     return std::tuple(entry.key, entry.value, entry.weight, entry.marks_absence);
   };
-  std::mt19937 random(1);
+  std::mt19937 random(SeededRandom(/*seed=*/1).DrawBits());
   for (int round = 0; round < 3000; ++round) {
     std::string stored = intact_;
     for (uint32_t count = 1 + random() % 3; count > 0; --count) {
