@@ -1,6 +1,6 @@
 # Bug 266: a full disk kept a node's saved records outdated
 
-Found by a developer (model), from a lead. Fixed in part.
+Found by a developer (model), from a lead. Fixed, from format level 5 on.
 
 **How it showed.** Another program had filled the disk of the survivor of a `recover-shard`. Then etcd and the second new voter were lost. After `recover-etcd`, both
 abandoned copies were truncated instead of retained for a salvage. With free space, both were retained. No write of the recovered shard was lost.
@@ -46,4 +46,26 @@ and the operator must delete a copy that is retained from an earlier epoch.
 and the other's log was truncated. The export shows only the readable end of a log, so that copy became a learner instead of counting as damaged, and the outdated third sealed alone.
 That is worse than losing writes that the operator had already given up. The inferred epoch also made `backup` report a loss, and an export with damaged `metadata` has no epoch to infer from.
 
-**Still open.** The expected failure is `unsaved_recovery.py`. An untested idea is to export whether each log is damaged, and to infer nothing then.
+## The recovery is logged
+
+The saved records are a cache, so no fix of that file could be complete. Each
+[logged membership](logged-membership.md) now has the `recovery_epoch` and the ids of the abandoned
+copies. The first is in the survivor's first epoch record, and the shard serves only once that is on
+two disks. Manifests keep the newest. A copy that becomes a voter again leaves the list.
+
+`export-metadata` reads that record by the verification that a start runs, which needs no hash seed,
+so it works with a damaged `metadata` file too. If the newest exported record has a later recovery
+than the saved ones, `recover-etcd` takes the recovery and the members from it. The members matter:
+otherwise the abandoned copies count as present voters, and the loss of both new ones goes unnoticed.
+
+Nothing is inferred from epochs. The undone attempt could still have returned in another form: an
+abandoned copy rejoins, its log is truncated, and the only other export has the older list. So an
+export says whether the log is damaged, and such a copy stays a voter, which counts as lost when it
+fails to open.
+
+**Tests.** `test_recovery_that_no_node_has_saved_keeps_the_abandoned_copies` rolls back or destroys
+every `metadata` file. `test_unsaved_elections_are_not_taken_for_a_recovery` is the counterexample
+above.
+
+**Not covered.** A recovery during the upgrade to 0.5 is logged only once the upgrade has ended, and
+without the ids. A recovery whose shard has never served is not logged, and no write depends on it.

@@ -1,5 +1,6 @@
 """The runbooks for a shard that cannot seal and for the loss of etcd's data."""
 
+import json
 import os
 import shutil
 import socket
@@ -27,13 +28,29 @@ def check_data(cluster):
     assert report["read_back"] == "complete"
 
 
+def export_node(cluster, name):
+    flags = ("--name", name, "--data-dir", cluster.directory / name)
+    cluster.build.run_pinkv(
+        "export-metadata", *flags, "--output-dir", cluster.directory / "exports"
+    )
+
+
 def export_all_nodes(cluster):
     cluster.stop_cluster()
     for name in cluster.node_names:
-        flags = ("--name", name, "--data-dir", cluster.directory / name)
-        cluster.build.run_pinkv(
-            "export-metadata", *flags, "--output-dir", cluster.directory / "exports"
-        )
+        export_node(cluster, name)
+
+
+def name_loss(cluster):
+    def run_dry_run():
+        return cluster.run_admin_command("recover-shard", 0, check=False).stderr
+
+    wait_until(lambda: "With --accept-data-loss" in run_dry_run(), "the dry run names a loss")
+
+
+def recover_shard(cluster):
+    name_loss(cluster)
+    cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
 
 
 def run_refusing_node(cluster, name):
@@ -233,6 +250,100 @@ def test_unreadable_last_copy_of_one_shard_does_not_block_another(start_cluster)
             assert cluster.create_client().execute_command("GET", "key") == b"value"
         finally:
             startup.kill()
+
+
+def read_saved_records(cluster):
+    paths = [cluster.directory / name / "metadata" for name in cluster.node_names]
+    wait_until(
+        lambda: all(path.exists() and b'"is_voter":true' in path.read_bytes() for path in paths),
+        "every node has saved the shard",
+    )
+    return {path: path.read_bytes() for path in paths}
+
+
+@pytest.mark.parametrize("is_survivors_file_damaged", [False, True])
+def test_recovery_that_no_node_has_saved_keeps_the_abandoned_copies(
+    start_cluster, is_survivors_file_damaged
+):
+    cluster = start_cluster(shard_count=1, node_count=5, checkpoint_interval="1h")
+    cluster.create_client().execute_command("SET", "key", "kept")
+    cluster.run_admin_command("verify")
+    saved_records = read_saved_records(cluster)
+    survivor, replica = (copy["node"] for copy in cluster.get_copies(0, "replica"))
+    abandoned = [replica, cluster.get_primary(0)["node"]]
+    cluster.kill_node(survivor)
+    cluster.create_client().execute_command("SET", "abandoned", "only on two copies")
+    for name in abandoned:
+        cluster.pause_node(name)
+    for name in abandoned:
+        cluster.kill_node(name)
+    cluster.start_node(survivor)
+    recover_shard(cluster)
+    cluster.create_client().execute_command("SET", "later", "kept")
+    cluster.wait_until_healthy()
+    cluster.stop_cluster()
+
+    for path, content in saved_records.items():
+        path.write_bytes(content)
+    if is_survivors_file_damaged:
+        # Only the survivor's log is left to show the recovery.
+        (cluster.directory / survivor / "metadata").write_bytes(b"damaged")
+        for name in set(cluster.node_names) - {survivor, *abandoned}:
+            [manifest] = (cluster.directory / name).glob("shard-0-*/manifest")
+            manifest.write_bytes(b"damaged")
+    export_all_nodes(cluster)
+    recover_from_exports(cluster)
+    if is_survivors_file_damaged:
+        with run_etcd_alone(cluster) as (url, _):
+            command = [
+                "etcdctl",
+                "--endpoints",
+                url,
+                "get",
+                "--print-value-only",
+                "/pinkv/shards/0",
+            ]
+            output = subprocess.check_output(command, env=os.environ | {"ETCDCTL_API": "3"})
+        voters = {member["node"] for member in json.loads(output)["members"] if member["is_voter"]}
+        assert voters == set(cluster.node_names) - set(abandoned)
+        return
+    cluster.start_cluster()
+    client = cluster.create_client()
+    values = [client.execute_command("GET", key) for key in ("key", "abandoned", "later")]
+    assert values == [b"kept", None, b"kept"]
+    for name in abandoned:
+        segments = (cluster.directory / name).glob("shard-0-*.retained/*.log")
+        assert any(b"only on two copies" in path.read_bytes() for path in segments)
+
+
+def test_unsaved_elections_are_not_taken_for_a_recovery(start_cluster):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
+    saved_records = read_saved_records(cluster)
+    for _ in range(2):
+        cluster.run_admin_command("failover", "--shard", 0, "--wait")
+    outdated, truncated = (copy["node"] for copy in cluster.get_copies(0, "replica"))
+    missing = cluster.get_primary(0)["node"]
+    cluster.wait_until_healthy()
+    cluster.kill_node(outdated)
+    cluster.create_client().execute_command("SET", "key", "acknowledged")
+    cluster.kill_node(truncated)
+    cluster.wipe_node(missing)
+    for path in (cluster.directory / truncated).glob("shard-0-*/*.log"):
+        os.truncate(path, 4096)
+    cluster.stop_cluster()
+    for name in (outdated, truncated):
+        path = cluster.directory / name / "metadata"
+        path.write_bytes(saved_records[path])
+        export_node(cluster, name)
+    recover_from_exports(cluster, "--missing-node", missing)
+    with run_etcd_alone(cluster):
+        for name in (outdated, truncated, missing):
+            cluster.start_node(name)
+        wait_until(
+            lambda: "lost after recover-etcd" in cluster.read_log(outdated),
+            "the outdated copy has failed to seal",
+        )
+        assert not cluster.get_status()["shards"][0]["serving"]
 
 
 def test_waiting_for_a_recovery_outlives_its_seed(start_cluster):

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement/recovery.h"
+#include "cluster/placement/metadata_rebuild.h"
 
 namespace pinkv {
 

@@ -1,4 +1,4 @@
-// The decisions of `pinkv recover-shard` and `pinkv recover-etcd`.
+// The decisions of `pinkv recover-shard`.
 #pragma once
 
 #include <optional>
@@ -44,39 +44,16 @@ SlotSet FindEndangeredSlots(const ClusterView& view, ShardId id,
 // The slots that migrations have moved to shard `id` and that `held_slots` lacks.
 SlotSet FindMissedSlots(const ClusterView& view, ShardId id, const SlotSet& held_slots);
 
-// What the data directory of a stopped node holds.
-struct NodeExport {
-  enum class CopyState {
-    kMayBeComplete,  // Also if its manifest is unreadable, or the export is from version 0.3.
-    kUninitialized,  // It has never had a log.
-    kSeeding
-  };
+// Each recovery starts a new range of operation ids, because a command may still await an old one.
+inline constexpr uint64_t kOperationIdGap = 1'000'000'000;
+// Operations are not saved, so after `pinkv recover-etcd` any slot may have gone to any shard. No
+// operation has the id of this handoff.
+UncertainHandoff MakeHandoffToUnknownTarget(const ClusterRecord& cluster, ShardId source);
 
-  struct Copy {
-    ShardId shard;
-    CopyId id;
-    uint16_t client_port = 0;
-    uint16_t peer_port = 0;
-    std::optional<Epoch> end_epoch{};  // Of its log, if that is readable.
-    CopyState state = CopyState::kMayBeComplete;
-  };
+// Requires format level 5.
+void AddAbandonedCopy(ShardRecord& shard, CopyId copy);
 
-  std::string name;
-  std::vector<Copy> copies;
-  std::vector<MetadataEntry> records;  // Possibly stale.
-  // The shards of its retained and damaged copies that may have a log. Version 0.3 exports none.
-  std::optional<std::vector<ShardId>> retained_shards{};
-};
-
-// The records for an empty etcd, with the ClusterRecord last. Every copy on disk becomes a voter,
-// so the first election hears from all of them and recovers the highest log, however stale the
-// saved records are. Only a copy that an accepted loss has abandoned becomes a learner. A
-// shard without a complete copy gets no voter, and bootstraps only if it has never served. Fails
-// unless each node with a copy is in `exports` or in `missing_nodes`, and if the missing nodes
-// could hold the only two copies of a write, unless `accepts_data_loss` is set. `recovery_id` is
-// random and not 0. After a loss, `now` raises the epochs above those of the missing nodes.
-Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
-    std::vector<NodeExport> exports, std::span<const std::string> missing_nodes,
-    bool accepts_data_loss = false, uint64_t recovery_id = 1, UnixMillis now = 0);
+// For the record of an epoch that no election has begun, and that no log describes.
+void ClearLoggedState(ShardRecord& shard);
 
 }  // namespace pinkv

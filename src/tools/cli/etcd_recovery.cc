@@ -4,10 +4,12 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "cluster/placement/recovery.h"
+#include "cluster/membership/shard_metadata.h"
+#include "cluster/placement/metadata_rebuild.h"
 #include "node/supervision/data_directory.h"
 #include "node/supervision/saved_metadata.h"
 #include "runtime/async/state_file.h"
+#include "storage/store/copy_directory.h"
 #include "storage/store/manifest.h"
 #include "tools/cli/files.h"
 #include "tools/cli/output.h"
@@ -40,6 +42,23 @@ Task<NodeExport::CopyState> ReadCopyState(Runtime& runtime, std::string path) {
   co_return is_new ? State::kUninitialized : State::kMayBeComplete;
 }
 
+// Only the readable end of a damaged log needs `cluster`, for its hash seed.
+Task<Status> ExportLog(Runtime& runtime, std::string path,
+                       const std::optional<ClusterRecord>& cluster, NodeExport::Copy& copy) {
+  if (copy.state != NodeExport::CopyState::kMayBeComplete) co_return {};
+  BackgroundScheduler scheduler;
+  if (const Result<ClosedLog> log = co_await ReadClosedLog(runtime, scheduler, path)) {
+    copy.end_epoch = log->end.epoch;
+    CO_ASSIGN_OR_RETURN(copy.membership, FindLoggedMembership(log->properties));
+    co_return {};
+  }
+  copy.is_log_damaged = true;
+  if (!cluster) co_return {};
+  const auto end = co_await FindReadableEnd(runtime, scheduler, path, cluster->hash_seed);
+  if (end) copy.end_epoch = end->position.epoch;
+  co_return {};
+}
+
 }  // namespace
 
 Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::string data_directory,
@@ -58,14 +77,11 @@ Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::st
     const NodeExport::CopyState state = co_await ReadCopyState(runtime, copy.GetPath());
     if (state != NodeExport::CopyState::kUninitialized) retained_shards.push_back(copy.shard);
   }
-  BackgroundScheduler scheduler;
   for (const auto& [shard, copy] : contents.copies) {
     node.copies.push_back({shard, copy.id, copy.client_port, copy.peer_port()});
     node.copies.back().state = co_await ReadCopyState(runtime, directory.GetCopyPath(copy));
-    if (!view.cluster) continue;
-    const auto end = co_await FindReadableEnd(runtime, scheduler, directory.GetCopyPath(copy),
-                                              view.cluster->hash_seed);
-    if (end) node.copies.back().end_epoch = end->position.epoch;
+    CO_RETURN_IF_ERROR(
+        co_await ExportLog(runtime, directory.GetCopyPath(copy), view.cluster, node.copies.back()));
   }
   CO_RETURN_IF_ERROR(co_await runtime.file_system().CreateDirectories(output_directory));
   StateFile file(runtime, output_directory, node_name + kExportSuffix, kExportFormatVersion);

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "cluster/placement/recovery.h"
+#include "cluster/placement/metadata_rebuild.h"
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/logging.h"
-#include "cluster/placement/recovery.h"
+#include "cluster/placement/metadata_rebuild.h"
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/backup_workload.h"

@@ -5,9 +5,9 @@
 #include <random>
 
 #include "cluster/placement/copy_moves.h"
+#include "cluster/placement/metadata_rebuild.h"
 #include "cluster/placement/node_selection.h"
 #include "cluster/placement/primary_spread.h"
-#include "cluster/placement/recovery.h"
 #include "cluster/placement/resharding.h"
 #include "cluster/placement/slot_balance.h"
 
@@ -340,26 +340,65 @@ std::vector<NodeExport> MakeExportsWithUnsavedEpoch(ShardRecord shard, Epoch las
   return exports;
 }
 
-// tests/known_bugs runs this as an expected failure.
-TEST_F(BalancingTest, DISABLED_RebuildInfersARecoveryThatNoExportHasSaved) {
+// The last copy has logged a recovery of epoch 6, which abandoned the other two.
+std::vector<NodeExport> MakeExportsWithLoggedRecovery(const ShardRecord& shard) {
+  std::vector<NodeExport> exports = MakeExportsWithUnsavedEpoch(shard, {7});
+  exports.back().copies.front().membership = {
+      .epoch = {7},
+      .base = {.epoch = {6}},
+      .primary = shard.members.back().copy,
+      .members = {shard.members.back()},
+      .recovery_epoch = {6},
+      .abandoned_copies = {shard.members[0].copy, shard.members[1].copy}};
+  return exports;
+}
+
+TEST_F(BalancingTest, RebuildTakesAnUnsavedRecoveryFromTheLog) {
   CreateCluster(3, 1);
-  const auto exports = MakeExportsWithUnsavedEpoch(view_.shards.at({0}).record, {7});
+  const auto exports = MakeExportsWithLoggedRecovery(view_.shards.at({0}).record);
   ApplyWrites(RebuildMetadata(exports, {}).value());
   const ShardRecord& rebuilt = view_.shards.at({0}).record;
-  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{6}) << "the recovery is forgotten";
+  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{6});
   EXPECT_EQ(rebuilt.members.size(), exports.size());
   for (const NodeExport& node : exports) {
     EXPECT_EQ(rebuilt.HasVoterOn(node.name), &node == &exports.back()) << node.name;
   }
 }
 
-TEST_F(BalancingTest, RebuildInfersNoRecoveryFromOneUnsavedElection) {
+TEST_F(BalancingTest, RebuildKeepsACopyThatMayHaveRejoinedAsAVoter) {
   CreateCluster(3, 1);
-  const auto exports = MakeExportsWithUnsavedEpoch(view_.shards.at({0}).record, {6});
+  auto exports = MakeExportsWithLoggedRecovery(view_.shards.at({0}).record);
+  exports[0].copies.front().is_log_damaged = true;
+  exports[1].copies.front().end_epoch = {7};
   ApplyWrites(RebuildMetadata(exports, {}).value());
-  const ShardRecord& rebuilt = view_.shards.at({0}).record;
-  EXPECT_EQ(rebuilt.recovery_epoch, Epoch{});
-  for (const NodeExport& node : exports) EXPECT_TRUE(rebuilt.HasVoterOn(node.name)) << node.name;
+  for (const NodeExport& node : exports) {
+    EXPECT_TRUE(view_.shards.at({0}).record.HasVoterOn(node.name)) << node.name;
+  }
+}
+
+TEST_F(BalancingTest, RebuildCountsTheMissingVotersOfAnUnsavedRecovery) {
+  CreateCluster(5, 1);
+  auto exports = MakeExportsWithLoggedRecovery(view_.shards.at({0}).record);
+  const std::vector<std::string> missing_nodes = {"new1", "new2"};
+  for (uint64_t id = 100; const std::string& node : missing_nodes) {
+    exports.back().copies.front().membership.value().members.push_back(
+        {.copy = {++id}, .node = node, .is_voter = true});
+  }
+  EXPECT_THAT(RebuildMetadata(exports, {}).error().message, HasSubstr("--missing-node new1"));
+  EXPECT_THAT(RebuildMetadata(exports, missing_nodes).error().message,
+              HasSubstr("on new1 and new2 are missing"));
+}
+
+TEST_F(BalancingTest, RebuildInfersNoRecoveryFromUnsavedElections) {
+  CreateCluster(3, 1);
+  const ShardRecord saved = view_.shards.at({0}).record;
+  for (const Epoch end_epoch : {Epoch{6}, Epoch{7}}) {
+    const auto exports = MakeExportsWithUnsavedEpoch(saved, end_epoch);
+    ApplyWrites(RebuildMetadata(exports, {}).value());
+    const ShardRecord& rebuilt = view_.shards.at({0}).record;
+    EXPECT_EQ(rebuilt.recovery_epoch, Epoch{});
+    for (const NodeExport& node : exports) EXPECT_TRUE(rebuilt.HasVoterOn(node.name)) << node.name;
+  }
 }
 
 TEST_F(BalancingTest, RebuildRefusesTwoMissingCopiesAlthoughOneWasALearner) {
