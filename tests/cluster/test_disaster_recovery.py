@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from etcd_process import run_etcd_alone
-from harness import compute_slot, wait_until
+from harness import CommandError, compute_slot, wait_until
 
 
 def list_load_flags(cluster):
@@ -108,7 +108,7 @@ def test_recovery_of_one_shard_fails_no_request_of_another(start_loaded_cluster)
     cluster.run_admin_command("verify")
     for copy in (cluster.get_copies(0, "replica")[0], cluster.get_primary(0)):
         cluster.kill_node(copy["node"])
-    cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
+    recover_shard(cluster)
     assert cluster.create_client().execute_command("GET", "b") == b"in shard 0"
 
 
@@ -240,7 +240,12 @@ def test_unreadable_last_copy_of_one_shard_does_not_block_another(start_cluster)
     cluster.build.run_pinkv(
         "export-metadata", *flags, "--output-dir", cluster.directory / "exports"
     )
-    recover_from_exports(cluster, "--accept-data-loss", "--missing-node", "n2", "n3")
+    missing_nodes = ("--missing-node", "n2", "n3")
+    with pytest.raises(CommandError, match="no dry run has named the loss in shard 0"):
+        recover_from_exports(cluster, "--accept-data-loss", *missing_nodes)
+    with pytest.raises(CommandError, match="shard 1 on n2 and n3 are missing"):
+        recover_from_exports(cluster, *missing_nodes)
+    recover_from_exports(cluster, "--accept-data-loss", *missing_nodes)
     for name in ("n2", "n3"):
         shutil.rmtree(cluster.directory / name)
     # Shard 0 stays down, so this command would wait for its timeout and then stop the cluster.
@@ -312,7 +317,11 @@ def test_recovery_that_no_node_has_saved_keeps_the_abandoned_copies(
     values = [client.execute_command("GET", key) for key in ("key", "abandoned", "later")]
     assert values == [b"kept", None, b"kept"]
     for name in abandoned:
-        segments = (cluster.directory / name).glob("shard-0-*.retained/*.log")
+        segments = wait_until(
+            lambda name=name: list((cluster.directory / name).glob("shard-0-*.retained/*.log")),
+            f"{name} has retained its copy",
+            timeout=30,
+        )
         assert any(b"only on two copies" in path.read_bytes() for path in segments)
 
 
@@ -357,6 +366,7 @@ def test_waiting_for_a_recovery_outlives_its_seed(start_cluster):
     seed = cluster.get_seeds()[-1]
     for name in lost_nodes:
         cluster.kill_node(name)
+    name_loss(cluster)
     command = ("recover-shard", 0, "--accept-data-loss", "--wait", "--seed", seed)
     with ThreadPoolExecutor() as executor:
         recovery = executor.submit(cluster.build.run_pinkv, *command)

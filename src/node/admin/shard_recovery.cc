@@ -241,21 +241,26 @@ struct RecoveryPlan {
   PlanStep step;
 };
 
+// Whether `choice` loses no more than the dry run that `named` it has described.
+bool IsCoveredBy(const RecoveryChoice& choice, const RecoveryChoice& named) {
+  if (choice.is_lossless || named.is_lossless) return choice.is_lossless;
+  const std::pair end(choice.end_epoch, choice.end_address);
+  const std::pair named_end(named.end_epoch, named.end_address);
+  // The same copy with a longer log has followed a primary since, so that dry run is outdated.
+  if (choice.node == named.node && choice.is_damaged == named.is_damaged) return end == named_end;
+  return end >= named_end && !choice.is_damaged;
+}
+
 // The operator has accepted the loss that the last dry run described. Its copy may be silent now.
 Status CheckChoice(const std::optional<RecoveryChoice>& named, const RecoveryPlan& plan,
                    const ShardRecoveryRequest& request) {
-  const RecoveryChoice& choice = plan.choice;
-  if (!named || named->shard_epoch != choice.shard_epoch ||
-      request.source_node.value_or(named->node) != named->node) {
-    return {};
+  if (!named || named->shard_epoch != plan.choice.shard_epoch ||
+      (!plan.choice.is_lossless && request.source_node.value_or(named->node) != named->node)) {
+    return MakeError(ErrorCode::kAborted,
+                     "nothing was changed: no dry run has named this loss. Run the same command "
+                     "without --accept-data-loss first, and read what it would lose");
   }
-  if (choice.is_lossless ||
-      (!named->is_lossless &&
-       std::pair(choice.end_epoch, choice.end_address) >=
-           std::pair(named->end_epoch, named->end_address) &&
-       (!choice.is_damaged || (named->is_damaged && choice.node == named->node)))) {
-    return {};
-  }
+  if (IsCoveredBy(plan.choice, *named)) return {};
   return MakeError(ErrorCode::kAborted,
                    "nothing was changed: the last dry run named the copy on {}, whose log ends at "
                    "address {} of epoch {}, but the choice is now the {}. Try again once {} "

@@ -20,9 +20,9 @@ struct ShardRecoveryRequest {
   std::optional<std::string> source_node;  // Only its copies are considered.
 };
 
-// Restarts a shard that cannot seal from its best reachable copy, and returns a description. Unless
-// `accepts_data_loss` is set, it only records its choice and fails with a message that names the
-// loss. It then refuses a worse copy, unless `source_node` names another node.
+// Restarts a shard that cannot elect a primary from its best reachable copy, and returns a
+// description. Unless `accepts_data_loss` is set, it only records its choice and fails with a
+// message that names the loss. With it, it refuses any loss that the last such call has not named.
 Task<Result<std::string>> RecoverShard(NodeLoop& loop, ShardRecoveryRequest request);
 
 }  // namespace pinkv

@@ -19,6 +19,8 @@ namespace pinkv {
 namespace {
 
 constexpr uint32_t kExportFormatVersion = 1;
+constexpr uint32_t kNamedLossesFormatVersion = 1;
+constexpr const char* kNamedLossesName = "named-losses";
 constexpr const char* kExportSuffix = ".metadata";
 
 // Only an intact manifest, or a directory with nothing but the identity, proves a copy incomplete.
@@ -57,6 +59,29 @@ Task<Status> ExportLog(Runtime& runtime, std::string path,
   const auto end = co_await FindReadableEnd(runtime, scheduler, path, cluster->hash_seed);
   if (end) copy.end_epoch = end->position.epoch;
   co_return {};
+}
+
+// Succeeds if `accepts_data_loss` is set and an earlier call without it has named all `losses`.
+Task<Status> CheckLossesAreAccepted(Runtime& runtime, std::string input_directory,
+                                    std::vector<RebuildLoss> losses, bool accepts_data_loss) {
+  if (losses.empty()) co_return {};
+  StateFile file(runtime, std::move(input_directory), kNamedLossesName, kNamedLossesFormatVersion);
+  if (!accepts_data_loss) {
+    const Status noted = co_await file.Write(Encode(losses));
+    co_return MakeError(
+        ErrorCode::kAborted, "{}{}", DescribeLosses(losses),
+        noted ? "" : "\nthat flag requires a writable --input-dir: " + noted.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(const auto bytes, co_await file.Read());
+  if (bytes) {
+    CO_ASSIGN_OR_RETURN(const auto named, Decode<std::vector<RebuildLoss>>(*bytes));
+    std::erase_if(losses, [&](const auto& loss) { return std::ranges::count(named, loss) > 0; });
+  }
+  if (losses.empty()) co_return {};
+  co_return MakeError(ErrorCode::kAborted,
+                      "nothing was changed: no dry run has named the loss in shard {}. Run the "
+                      "same command without --accept-data-loss first, and read what it would lose",
+                      losses.front().shard);
 }
 
 }  // namespace
@@ -103,6 +128,9 @@ Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string inpu
     CO_ASSIGN_OR_RETURN(NodeExport node, Decode<NodeExport>(bytes.value_or("")));
     exports.push_back(std::move(node));
   }
+  CO_ASSIGN_OR_RETURN(auto losses, ListRebuildLosses(exports, missing_nodes));
+  CO_RETURN_IF_ERROR(co_await CheckLossesAreAccepted(runtime, input_directory, std::move(losses),
+                                                     accepts_data_loss));
   CO_ASSIGN_OR_RETURN(const auto writes,
                       RebuildMetadata(exports, missing_nodes, accepts_data_loss,
                                       runtime.GetRandom() | 1, runtime.GetUnixTime()));

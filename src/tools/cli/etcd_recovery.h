@@ -13,7 +13,8 @@ namespace pinkv {
 Task<Status> ExportNodeMetadata(Runtime& runtime, std::string node_name, std::string data_directory,
                                 std::string output_directory);
 
-// Fails unless `etcd` holds no record of pinkv.
+// Fails unless `etcd` holds no record of pinkv. If writes may be lost, a call without
+// `accepts_data_loss` names them and notes that in `input_directory`; the flag accepts only those.
 Task<Status> RecoverEtcd(Runtime& runtime, MetadataStore& etcd, std::string input_directory,
                          std::vector<std::string> missing_nodes, bool accepts_data_loss);
 

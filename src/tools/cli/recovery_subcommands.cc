@@ -25,7 +25,7 @@ void DefineShardRecoveryCommand(CommandRegistry& registry, RecoveryArguments& ar
       });
   AddShardOption(shard, "ID", arguments.shard, "Shard to recover")->required();
   shard.add_flag("--accept-data-loss", arguments.accepts_data_loss,
-                 "Without it, the command only names the possible loss");
+                 "Accept the loss that the last run without this flag has named");
   shard.add_option("--from-node", arguments.node_name, "Use a copy on this node")
       ->type_name("NAME");
   AddWaitFlag(shard, arguments.waits);
@@ -76,7 +76,7 @@ void DefineEtcdRecoveryCommands(CommandRegistry& registry, RecoveryArguments& ar
       ->required()
       ->check(CLI::ExistingDirectory);
   recover.add_flag("--accept-data-loss", arguments.accepts_data_loss,
-                   "Continue even if two voters of a shard are missing");
+                   "Accept the losses that the last run without this flag has named");
   recover.add_option("--missing-node", arguments.missing_nodes, "A node whose disk is lost")
       ->type_name("NAME");
 }

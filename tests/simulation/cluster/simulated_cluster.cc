@@ -234,8 +234,10 @@ std::string SimulatedCluster::RunAdminCommand(const std::vector<std::string>& ar
   return *reply;
 }
 
-std::string SimulatedCluster::RecoverShard(ShardId shard) {
-  const auto node = std::ranges::find_if(nodes_, &SimulatedNode::is_running);
+std::string SimulatedCluster::RecoverShard(ShardId shard, const SimulatedNode* seed) {
+  const auto node = std::ranges::find_if(nodes_, [&](const SimulatedNode& candidate) {
+    return candidate.is_running() && (seed == nullptr || &candidate == seed);
+  });
   PINKV_CHECK(node != nodes_.end(), "no node is running");
   std::vector<std::string> arguments = {"recover-shard", std::to_string(shard.value)};
   const auto request_recovery = [&] {

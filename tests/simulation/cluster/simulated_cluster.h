@@ -90,8 +90,9 @@ class SimulatedCluster {
   void WaitUntilSettled();
   // Sends `PINKV arguments...` to a running node and returns the reply.
   std::string RunAdminCommand(const std::vector<std::string>& arguments);
-  // Runs the dry run of `recover-shard` and then the recovery, and returns the reply to that.
-  std::string RecoverShard(ShardId shard);
+  // Runs the dry run of `recover-shard` and then the recovery, and returns the reply to that. By
+  // default, the seed is the first running node.
+  std::string RecoverShard(ShardId shard, const SimulatedNode* seed = nullptr);
 
  private:
   ServedCopy* FindCopy(ShardId shard, const Member& member);

@@ -94,8 +94,12 @@ TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
                 HasSubstr("the last dry run named"));
     EXPECT_EQ(scenario.GetShard(kShard).epoch, epoch);
     if (overrides_choice) {
-      EXPECT_THAT(scenario.RequestRecovery(*scenario.learner, {"accept-data-loss", "from-node",
-                                                               scenario.learner->name()}),
+      const std::vector<std::string> source = {"from-node", scenario.learner->name()};
+      const std::vector<std::string> options = {source[0], source[1], "accept-data-loss"};
+      ASSERT_THAT(scenario.RequestRecovery(*scenario.learner, options),
+                  HasSubstr("no dry run has named this loss"));
+      scenario.RequestRecovery(*scenario.learner, source);
+      EXPECT_THAT(scenario.RequestRecovery(*scenario.learner, options),
                   Not(HasSubstr("nothing was changed")));
     } else {
       scenario.voter->machine().Resume();
@@ -105,6 +109,34 @@ TEST(AcceptedLossScenario, RecoveryRefusesAnOlderCopyThanItsDryRunNamed) {
     scenario.RunFor(10s);
     EXPECT_EQ(scenario.CallPrimary({"EXISTS", "late"}), overrides_choice ? "0" : "1");
   }
+}
+
+TEST(AcceptedLossScenario, RecoveryRefusesALossThatNoDryRunHasNamed) {
+  StaleLearnerScenario scenario("no dry run");
+  const Epoch epoch = scenario.GetShard(kShard).epoch;
+  scenario.primary->Crash();
+  scenario.RunFor(3s);
+  ASSERT_THAT(scenario.RequestRecovery(*scenario.voter), HasSubstr("loses no acknowledged write"));
+  // The restarted voter cannot prove that it has every write.
+  scenario.voter->Crash();
+  scenario.voter->Start();
+  scenario.RunFor(3s);
+  EXPECT_THAT(scenario.RequestRecovery(*scenario.voter, {"accept-data-loss"}),
+              HasSubstr("nothing was changed"));
+  EXPECT_EQ(scenario.GetShard(kShard).epoch, epoch);
+
+  // A dry run is void in a later epoch.
+  ASSERT_THAT(scenario.RequestRecovery(*scenario.voter), HasSubstr("are lost"));
+  scenario.primary->Start();
+  scenario.learner->Start();
+  scenario.WaitUntilSettled();
+  const Epoch later_epoch = scenario.GetShard(kShard).epoch;
+  for (SimulatedNode* node : {scenario.primary, scenario.voter, scenario.learner}) node->Crash();
+  scenario.voter->Start();
+  scenario.RunFor(3s);
+  EXPECT_THAT(scenario.RequestRecovery(*scenario.voter, {"accept-data-loss"}),
+              HasSubstr("no dry run has named this loss"));
+  EXPECT_EQ(scenario.GetShard(kShard).epoch, later_epoch);
 }
 
 TEST(AcceptedLossScenario, DryRunReportsAReadErrorAndReadsThatLogAgain) {
@@ -226,6 +258,7 @@ TEST(AcceptedLossScenario, RebuiltEtcdElectsNoStaleCopyIfOneIsMissingAndOneIsDam
   for (SimulatedNode& node : scenario.nodes()) node.Start();
   scenario.RunFor(30s);
   ASSERT_EQ(scenario.GetShard(kShard).epoch, epoch);
+  scenario.RequestRecovery(*scenario.voter, {"from-node", scenario.voter->name()});
   scenario.RequestRecovery(*scenario.voter,
                            {"accept-data-loss", "from-node", scenario.voter->name()});
   scenario.WaitUntil("the shard is healthy", [&] { return scenario.IsHealthy(); });

@@ -59,7 +59,7 @@ class BackupLossScenario : public DamageScenario {
       GetNode(member.node).Start();
     }
     RunFor(5s);
-    RunAdminCommand({"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    RecoverShard(shard);
     RunFor(20s);
     ASSERT_GT(GetShard(shard).recovery_epoch, record.epoch);
   }

@@ -40,7 +40,7 @@ void DamageScenario::DamageValue(SimulatedNode& node, int index) {
 
 std::string DamageScenario::AcceptDataLoss() {
   for (SimulatedNode& node : nodes()) node.machine().SetTurnObserver([] {});
-  return RunAdminCommand({"recover-shard", "0", "accept-data-loss"});
+  return RecoverShard(kShard);
 }
 
 void DamageScenario::ExpectData(int lost_index) {

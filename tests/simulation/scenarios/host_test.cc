@@ -125,7 +125,7 @@ TEST(HostScenario, WriteThatTwoCopiesOnOneHostHoldIsNotAcknowledged) {
   scenario.GetNode("n1").disk().Wipe();
   scenario.GetNode("n0").Start();
   scenario.RunFor(3s);
-  scenario.RunAdminCommand({"recover-shard", "0", "accept-data-loss"});
+  scenario.RecoverShard(kShard);
   scenario.faults().HealPermanently();
   scenario.WaitUntilSettled();
   EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), "5");

@@ -72,8 +72,7 @@ class LostHandoffScenario : public testing::Test {
     survivor_->disk().RestoreSnapshot(snapshot_.value());
     survivor_->Start();
     cluster_.simulation().RunFor(3s);
-    std::string description = cluster_.RunAdminCommand(
-        {"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    std::string description = cluster_.RecoverShard(shard);
     cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
     return description;
   }
@@ -237,7 +236,7 @@ TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveL
   }
   cluster_.simulation().RunFor(3s);
   for (const ShardId shard : {source_, target_}) {
-    cluster_.RunAdminCommand({"recover-shard", std::to_string(shard.value), "accept-data-loss"});
+    cluster_.RecoverShard(shard);
     cluster_.simulation().RunFor(10s);
   }
   cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
@@ -331,10 +330,7 @@ TEST_F(LostHandoffScenario, MigrationStartsAgainIfTheSourceHasLostItsCut) {
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
   SimulatedMachine& machine = cluster_.client_machine();
-  const std::string shard = std::to_string(source_.value);
-  ASSERT_TRUE(cluster_.simulation().RunTask(
-      machine, SendCommand(machine, survivor_->GetSeedEndpoint(),
-                           {"PINKV", "recover-shard", shard, "accept-data-loss"})));
+  cluster_.RecoverShard(source_, survivor_);
   cluster_.simulation().RunFor(5s);
   // The silent target may own the slot.
   ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "new"}).contains("MOVED"));
@@ -369,7 +365,7 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivated
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
   ASSERT_EQ(cluster_.GetView().FindSlotOwner(slot_), source_);
-  cluster_.RunAdminCommand({"recover-shard", std::to_string(source_.value), "accept-data-loss"});
+  cluster_.RecoverShard(source_);
   cluster_.simulation().RunFor(10s);
   ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "lost"}).contains("MOVED"));
   EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("recovered_slots_unserved"));
@@ -397,7 +393,7 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesTheSlotOfAMigrationCancelledBef
   survivor_->disk().RestoreSnapshot(snapshot_.value());
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
-  cluster_.RunAdminCommand({"recover-shard", std::to_string(source_.value), "accept-data-loss"});
+  cluster_.RecoverShard(source_);
   cluster_.simulation().RunFor(10s);
   EXPECT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
 }
@@ -482,8 +478,7 @@ TEST_F(LostHandoffScenario, TargetThatRebuiltEtcdLackedDoesNotEraseLaterWritesOf
   ASSERT_EQ(CallPrimary(source_, {"APPEND", kKey, "later"}), "8");
   for (const std::string& name : target_nodes) cluster_.GetNode(name).Start();
   cluster_.simulation().RunFor(10s);
-  const std::string description = cluster_.RunAdminCommand(
-      {"recover-shard", std::to_string(target_.value), "accept-data-loss"});
+  const std::string description = cluster_.RecoverShard(target_);
   EXPECT_TRUE(description.contains("writes after that address are lost")) << description;
   cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
   cluster_.simulation().RunFor(2s);

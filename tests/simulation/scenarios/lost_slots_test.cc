@@ -46,7 +46,7 @@ class LostSlotScenario : public Scenario {
   }
 
   void RecoverTarget() {
-    RunAdminCommand({"recover-shard", std::to_string(target_shard().value), "accept-data-loss"});
+    RecoverShard(target_shard());
     RunFor(20s);
   }
 

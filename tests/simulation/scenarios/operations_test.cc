@@ -127,12 +127,24 @@ TEST(RecoveryScenario, ShardRestartsFromItsLastReplicaAndIgnoresCopiesThatReturn
                         {.node_count = 5, .shard_count = 1});
       const SimulatedNode& survivor = scenario.FindReplicaNode();
       StopOtherCopies(scenario, survivor, kind);
-      const SpawnedTask request(
-          scenario.client_machine(),
-          CallAdminCommand(scenario.client_machine(), survivor.GetSeedEndpoint(),
-                           {"recover-shard", "0", "accept-data-loss"}, 10s));
-      scenario.RunUntilProbe(
-          step, [&](SimulatedNode& node) { scenario.InjectFault(FaultKind::kCrash, node, 100ms); });
+      bool has_crashed = false;
+      scenario.faults().RunAtProbe(step, [&](SimulatedNode& node) {
+        scenario.InjectFault(FaultKind::kCrash, node, 100ms);
+        has_crashed = true;
+      });
+      const auto request_recovery = [&]() -> Task<> {
+        SimulatedMachine& machine = scenario.client_machine();
+        std::vector<std::string> command = {"recover-shard", "0"};
+        (void)co_await CallAdminCommand(machine, survivor.GetSeedEndpoint(), command, 10s);
+        command.emplace_back("accept-data-loss");
+        while (!has_crashed &&
+               !co_await CallAdminCommand(machine, survivor.GetSeedEndpoint(), command, 10s)) {
+          co_await machine.Sleep(1s);
+        }
+      };
+      TaskScope requests(scenario.client_machine());
+      requests.Spawn(request_recovery());
+      scenario.WaitUntil("a node has crashed at that step", [&] { return has_crashed; });
       scenario.WaitUntil("the shard has three copies", [&] { return scenario.IsHealthy(); });
       scenario.HealAndCheckConvergence();
     }

@@ -26,13 +26,7 @@ TEST(SlowRecoveryScenario, RepeatedRequestsShareOneReadOfTheLog) {
   const DiskOptions fast_disk = survivor.disk().options();
   survivor.disk().options().min_latency = survivor.disk().options().max_latency = 2s;
   const Duration start_time = scenario.GetElapsedTime();
-  std::string reply;
-  do {
-    SimulatedMachine& machine = scenario.client_machine();
-    auto call = SendCommand(machine, scenario.nodes().back().GetSeedEndpoint(),
-                            {"PINKV", "recover-shard", "0", "accept-data-loss"});
-    reply = scenario.simulation().RunTask(machine, std::move(call)).value();
-  } while (reply.contains("still reading") && scenario.GetElapsedTime() < start_time + 10min);
+  const std::string reply = scenario.RecoverShard(kShard, &scenario.nodes().back());
   ASSERT_THAT(reply, testing::HasSubstr("restarts from its damaged copy"));
   EXPECT_GT(scenario.GetElapsedTime() - start_time, 15s);
   survivor.disk().options() = fast_disk;
