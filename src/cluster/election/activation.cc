@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cluster/election/handover.h"
 #include "cluster/membership/domain_rule.h"
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/timeouts.h"
 
 namespace pinkv {
@@ -51,6 +52,7 @@ class Activation {
     if (!logs_membership_) return activated;
     activated.witness = ChooseWitness(base_, activated, /*health=*/{});
     activated.is_quorum_waived = false;
+    activated.node_count = CountClusterNodes(*context_.cluster.view());
     return MakeLoggedRecord(base_, std::move(activated));
   }
 

@@ -107,9 +107,10 @@ class Election {
     election_id_ = logs_membership_ ? context_.runtime.GetRandom() | 1 : 0;
     reserved_ = MakeReservedRecord(base_.record, epoch_, self_, election_id_);
     context_.runtime.ReachProbe("failover.reserving");
+    const MonotonicTime request_time = context_.runtime.Now();
     const Status reserved = co_await metadata_.Swap(reserved_, base_.revision);
     if (reserved) {
-      role_manager_.RecordReservation(epoch_);
+      role_manager_.RecordReservation(epoch_, request_time);
       LogInfo("{}: reserved epoch {}", context_.GetName(), epoch_);
     } else if (reserved.error().code == ErrorCode::kConflict) {
       CO_RETURN_IF_ERROR(co_await metadata_.Refresh());

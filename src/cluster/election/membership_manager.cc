@@ -4,6 +4,7 @@
 #include "cluster/election/handover.h"
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/heartbeat_schedule.h"
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/seal_rule.h"
 #include "cluster/membership/timeouts.h"
 #include "cluster/metadata/failure_domains.h"
@@ -69,6 +70,7 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
     return next == record ? std::nullopt : std::optional(std::move(next));
   }
   next.witness = ChooseWitness(record, next, health);
+  if (IsNodeCountOutdated(record, view)) next.node_count = CountClusterNodes(view);
   if (next == record && !has_pending_log_record_ && !record.is_quorum_waived) return {};
   const std::set<CopyId> connected_copies = primary_.ListConnectedCopies();
   if (IsQuorum(GetConfiguration(next), connected_copies)) next.is_quorum_waived = false;

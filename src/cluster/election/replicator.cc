@@ -6,6 +6,7 @@
 #include "cluster/election/primary_load_graph.h"
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/log_copy.h"
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/registration.h"
 #include "cluster/membership/succession.h"
 #include "cluster/membership/timeouts.h"
@@ -172,6 +173,8 @@ ReplicationStatus Replicator::GetStatus() const {
           {copy, health == MemberHealth::kCaughtUp, primary->GetLagBytes(copy)});
     }
   }
+  const Replica* replica = role_manager_->replica();
+  status.follows_primary = replica != nullptr && replica->is_primary_activated();
   if (status.role != ServingRole::kNone) return status;
   const ShardMetadata& metadata = role_manager_->metadata();
   const auto membership = FindLoggedMembership(context_.store).value_or(std::nullopt);
@@ -180,6 +183,8 @@ ReplicationStatus Replicator::GetStatus() const {
   }
   if (const auto& failure = context_.store.failure()) {
     status.detail = failure->message;
+  } else if (primary != nullptr && !primary->HasLease()) {
+    status.detail = "it reaches neither etcd, nor all members, nor most nodes";
   } else if (primary != nullptr) {
     const bool is_replaying = primary->is_activated() && !context_.store.is_writing();
     status.detail = is_replaying ? "replaying the log" : "waiting for a second voter";
@@ -250,6 +255,7 @@ Task<> Replicator::DetectFailures() {
     } else if (!outdated_time_) {
       outdated_time_ = context_.runtime.Now();
     }
+    role_manager_->RaisePromise(GetFenceEpoch(role_manager_->metadata().record()));
     role_manager_->SampleLogProgress();
     UpdateRedirectTarget();
     if (role_manager_->is_electing()) continue;

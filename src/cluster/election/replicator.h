@@ -32,6 +32,7 @@ struct ReplicationStatus {
   std::string detail;             // Why the copy does not serve.
   LatencyHistogram commit_waits;
   bool has_caught_up_since_restart = false;  // It has caught up since its last restart.
+  bool follows_primary = false;              // One that is activated and not silent.
   std::optional<VoterConfiguration> pending_configuration{};  // Its log has it, but not etcd.
 };
 

@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "cluster/election/serving_lease.h"
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/timeouts.h"
 
 namespace pinkv {
@@ -11,6 +13,7 @@ RoleManager::RoleManager(CopyContext& context)
       metadata_(context),
       barriers_(context.runtime, context.store),
       role_changed_(context.runtime),
+      lease_scope_(context.runtime),
       election_scope_(context.runtime) {}
 
 void RoleManager::RaisePromise(Epoch epoch) {
@@ -166,12 +169,19 @@ void RoleManager::StartElection(Task<> election) {
   election_scope_.Spawn(std::move(election));
 }
 
+void RoleManager::RecordReservation(Epoch epoch, MonotonicTime request_time) {
+  reserved_epoch_ = epoch;
+  reservation_time_ = request_time;
+}
+
 // The candidate holds the highest log of a complete seal, and with it every committed record.
 Primary& RoleManager::BecomePrimary(const std::optional<LoggedMembership>& membership) {
   PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !primary_ && !replica_);
   standing_.has_caught_up_since_restart = true;
   primary_ = std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_,
                                        promised_epoch_, membership);
+  primary_->ExtendLease(reservation_time_ + kServingLeaseDuration);
+  lease_scope_.Spawn(RenewServingLease(context_, metadata_, *primary_));
   return *primary_;
 }
 
@@ -185,6 +195,7 @@ void RoleManager::StepDown() {
   if (membership_)
     LogInfo("{}: no longer primary of epoch {}", context_.GetName(), primary_->epoch());
   membership_.reset();
+  lease_scope_.CancelAll();
   primary_.reset();
 }
 

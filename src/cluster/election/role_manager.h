@@ -64,7 +64,7 @@ class RoleManager {
   void StartElection(Task<> election);
   bool is_electing() const { return !election_scope_.empty(); }
   // The steps of that election, in order.
-  void RecordReservation(Epoch epoch) { reserved_epoch_ = epoch; }
+  void RecordReservation(Epoch epoch, MonotonicTime request_time);
   Primary& BecomePrimary(const std::optional<LoggedMembership>& membership);
   void ActivatePrimary(std::set<CopyId> voters);
 
@@ -83,6 +83,7 @@ class RoleManager {
   Epoch promised_epoch_;
   Epoch reserved_epoch_;              // This copy's newest reservation.
   MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
+  MonotonicTime reservation_time_;
   MonotonicTime successor_deadline_;
   ReplicaLogState standing_;
   LogAddress sampled_durable_address_;
@@ -94,6 +95,7 @@ class RoleManager {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<MembershipManager> membership_;
+  TaskScope lease_scope_;
   TaskScope election_scope_;
 };
 

@@ -1,6 +1,7 @@
 // What the distributed components of one shard copy share. Everything in it outlives them.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 
@@ -21,6 +22,8 @@ struct CopyContext {
   ShardId shard;
   Member self;            // `is_voter` is unused. The copy id is durable in `directory`.
   std::string directory;  // Holds the copy's state files.
+  // Whether most nodes answer, and know of no recovery that ends that epoch of the shard.
+  std::function<Task<bool>(ShardRecord, Epoch)> ask_most_nodes;
   // The members, perhaps including this one, whose clocks other machines contradict.
   std::set<CopyId> wrong_clocks;
 

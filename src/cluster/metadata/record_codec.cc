@@ -85,7 +85,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)
 // Each of these is omitted while it has its default value.
 #define PINKV_OPTIONAL_SHARD_FIELDS                                                         \
   rebuilt_epoch, missing_copy_count, change_count, witness, reservations, is_quorum_waived, \
-      successions, abandoned_copies
+      successions, node_count, abandoned_copies
 #define PINKV_JSON_TO_UNLESS_DEFAULT(field) \
   if (nlohmann_json_t.field != nlohmann_json_default_obj.field) NLOHMANN_JSON_TO(field)
 void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {

@@ -144,6 +144,8 @@ struct ShardRecord {
   std::vector<Reservation> reservations{};  // That of `epoch`, and the later ones.
   std::vector<Succession> successions{};
   bool is_quorum_waived = false;  // By `pinkv recover-shard`, until the members have one again.
+  // Of the cluster, as its primary knows it. See membership/recovery_fence.h.
+  uint32_t node_count = 0;
   // The members at the time of an accepted data loss that have not become voters again.
   std::vector<CopyId> abandoned_copies{};
 

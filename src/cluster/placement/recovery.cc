@@ -181,6 +181,7 @@ void ClearLoggedState(ShardRecord& shard) {
   shard.reservations.clear();
   shard.successions.clear();
   shard.is_quorum_waived = false;
+  shard.node_count = 0;
 }
 
 }  // namespace pinkv

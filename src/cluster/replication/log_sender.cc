@@ -258,7 +258,7 @@ void LogSender::RecordReadRequest(uint64_t read_request) {
 // A counted voter sent the request after its reads arrived and before it was sealed, and this
 // primary is not sealed yet, so the request itself is the confirmation round.
 void LogSender::AcceptReadRequest() {
-  if (received_read_request_ == read_request_) return;
+  if (received_read_request_ == read_request_ || !primary_.has_lease) return;
   if (primary_.quorum.GetConfirmedRound() < read_round_) return;
   if (!primary_.quorum.counted_voters().contains(replica_.copy) || !store_.is_writing()) return;
   // Without an agreed time, a later acknowledgement repeats the request.

@@ -30,6 +30,7 @@ struct PrimaryState {
   Quorum quorum;
   LogStreamScheduler feeds;
   bool is_activated = false;
+  bool has_lease = false;  // As of the last acknowledgement.
   // A round starts when it is first sent. Requests that arrive later need the next one.
   uint64_t requested_round = 0;
   uint64_t sendable_round = 0;  // Follows requested_round when a commit group ends.

@@ -101,6 +101,16 @@ void Primary::SetPendingRemoteVoters(std::set<CopyId> voters) {
   AdvanceCommit();
 }
 
+void Primary::ExtendLease(MonotonicTime end) {
+  const bool had_lease = HasLease();
+  lease_end_ = std::max(lease_end_, end);
+  if (!had_lease) AdvanceCommit();
+}
+
+bool Primary::HasLease() const {
+  return state_.context.runtime.Now() < lease_end_ || metadata_.record().node_count == 0;
+}
+
 void Primary::StopServing() {
   has_stopped_serving_ = true;
   FlushFeeds(kDrainTimeout);
@@ -133,6 +143,14 @@ bool Primary::HasRecentAck(bool from_counted_voter) const {
            now - peer.sender->last_ack_time() < kSuspicionTimeout &&
            (counts || !from_counted_voter);
   });
+}
+
+bool Primary::HaveAllMembersAcknowledgedSince(MonotonicTime time) const {
+  return peers_.size() + 1 >= kCopiesPerShard &&
+         std::ranges::all_of(peers_, [&](const auto& entry) {
+           const LogSender& sender = *entry.second.sender;
+           return sender.needed_address() && sender.last_ack_time() > time;
+         });
 }
 
 MemberHealthMap Primary::GetMemberHealth() const {
@@ -220,6 +238,11 @@ void Primary::AdvanceCommit() {
       peer.durable_address = ack->durable_address;
   }
   if (!state_.is_activated || store_.failure()) return;
+  state_.has_lease = HasLease();
+  if (!state_.has_lease) {
+    if (std::exchange(is_serving_, false)) role_changed_.NotifyAll();
+    return;
+  }
   UpdateRemoteVoters();
   UpdateFeedCandidates();
   const LogAddress committed =

@@ -54,6 +54,11 @@ class Primary {
   // They are those of a record that etcd may come to hold. This makes no copy a counted voter.
   void SetPendingRemoteVoters(std::set<CopyId> voters);
   bool has_pending_remote_voters() const { return !pending_remote_voters_.empty(); }
+  // Once the record has a node count, nothing commits or is served after the end of the lease. See
+  // recovery_fence.h.
+  MonotonicTime lease_end() const { return lease_end_; }
+  void ExtendLease(MonotonicTime end);
+  bool HasLease() const;
   // Stops accepting client requests, permanently.
   void StopServing();
   // Sends every replica its backlog, and delays no feed for `duration`.
@@ -65,6 +70,8 @@ class Primary {
 
   // Whether a member acknowledged within kSuspicionTimeout.
   bool HasRecentAck(bool from_counted_voter) const;
+  // False if the shard lacks a member.
+  bool HaveAllMembersAcknowledgedSince(MonotonicTime time) const;
   MemberHealthMap GetMemberHealth() const;
   // For a voter, the log that it has not acknowledged as durable. WAIT relies on that.
   uint64_t GetLagBytes(CopyId copy) const;
@@ -101,6 +108,7 @@ class Primary {
   // Of the last UpdatePreferredVoter that had an effect.
   Revision assignment_revision_ = 0;
   MonotonicTime assignment_time_;
+  MonotonicTime lease_end_;
   bool is_serving_ = false;
   bool has_stopped_serving_ = false;
   LagMeter local_lag_;

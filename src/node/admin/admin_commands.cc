@@ -18,6 +18,7 @@
 #include "node/admin/node_probe.h"
 #include "node/admin/operation_requests.h"
 #include "node/admin/placement_requests.h"
+#include "node/admin/recovery_fencing.h"
 #include "node/admin/shard_recovery.h"
 #include "node/admin/verification.h"
 #include "node/admin/view_confirmer.h"
@@ -251,6 +252,12 @@ Reply HandleRetainedCopies(AdminContext& context, Parameters parameters) {
   co_return co_await DescribeRetainedCopies(context.loop, shard);
 }
 
+Reply HandleRecoveryFence(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard,
+                      ParseShardId(*context.loop.cluster.view(), parameters[0]));
+  co_return co_await DescribeRecoveryFence(context.loop, shard);
+}
+
 Reply HandleForgetLogEnds(AdminContext& context, Parameters /*parameters*/) {
   return context.loop.CallOnLoop<Result<std::string>>(
       kControlLoopIndex, [](NodeLoop& loop) -> Reply {
@@ -340,6 +347,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
      HandleRecoverShard},
     {"accept-loss", "ACCEPT-LOSS SLOTS", 1, 1, HandleAcceptLoss},
     {"retained-copies", "RETAINED-COPIES SHARD", 1, 1, HandleRetainedCopies},
+    {"recovery-fence", "RECOVERY-FENCE SHARD", 1, 1, HandleRecoveryFence},
     {"forget-log-ends", "FORGET-LOG-ENDS", 0, 0, HandleForgetLogEnds},
     {"held-slots", "HELD-SLOTS COPY_ID", 1, 1, HandleHeldSlots},
     {"poll-verification", "POLL-VERIFICATION COPY_ID REQUEST_ID", 2, 2, HandlePollVerification},

@@ -44,6 +44,7 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                               .older_format_file_count = CountOlderFormatFiles(copy.store)},
                     .followers = std::move(replication.replicas),
                     .request_count = copy.request_count,
+                    .follows_primary = replication.follows_primary,
                     .pending_configuration = std::move(replication.pending_configuration),
                     .commit_waits = replication.commit_waits};
   for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {

@@ -56,6 +56,7 @@ struct CopyReport {
       -1;  // The time since it was opened with its data; -1 if it was opened empty.
   // The age of the oldest connection of a client that has named its library; -1 if there is none.
   int64_t library_client_ms = -1;
+  bool follows_primary = false;
   std::optional<VoterConfiguration> pending_configuration{};  // Only unless it serves.
   bool is_converting = false;     // It converts files of older formats, or waits for its turn.
   LatencyHistogram commit_waits;  // Not in the JSON form.
@@ -92,8 +93,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, appl
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primary, is_serving,
                                                 has_caught_up_since_restart, epoch, detail, store,
                                                 followers, leases, request_count, reopened_ms,
-                                                library_client_ms, pending_configuration,
-                                                is_converting)
+                                                library_client_ms, follows_primary,
+                                                pending_configuration, is_converting)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

@@ -7,9 +7,11 @@
 
 #include "base/logging.h"
 #include "cluster/membership/logged_membership.h"
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/placement/recovery.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/operation_requests.h"
+#include "node/admin/recovery_fencing.h"
 #include "storage/store/copy_directory.h"
 #include "tools/salvage/salvage.h"
 
@@ -90,6 +92,19 @@ OpenCopies InspectOpenCopies(const ClusterView& view, const ShardRecord& shard,
       copies.can_seal && (has_serving_primary ||
                           CheckElectionRule(shard, members, view.IsFormatLevel5Enabled(), pending));
   return copies;
+}
+
+Status CheckNoMemberFollowsPrimary(const ShardRecord& shard, const NodeReports& reports) {
+  for (const Member& member : shard.members) {
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr || !copy->follows_primary) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "nothing was changed: the copy on {} still hears a primary of shard {}, "
+                     "although this node does not reach it. Repair the network, or stop that "
+                     "primary's node",
+                     member.node, shard.id);
+  }
+  return {};
 }
 
 // Skipping a node that does not answer could abandon the best copy.
@@ -239,6 +254,7 @@ struct RecoveryPlan {
   std::string survivor_description;
   std::string description;
   PlanStep step;
+  std::set<std::string> fenced_nodes{};  // They may be serving the shard, so the step must wait.
 };
 
 // Whether `choice` loses no more than the dry run that `named` it has described.
@@ -291,10 +307,9 @@ Result<RecoveryPlan> PlanLosslessRecovery(const ClusterView& view, const ShardRe
 }
 
 Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
+                                        const NodeReports& reports,
                                         const ShardRecoveryRequest& request) {
   const ShardRecord& shard = view.shards.at(request.shard).record;
-  const NodeReports reports =
-      co_await FetchNodeReports(loop.runtime, view, loop.GetNodeCredentials());
   auto [candidates, can_seal, can_elect] = InspectOpenCopies(view, shard, reports);
   if (can_elect) {
     co_return MakeError(ErrorCode::kConflict,
@@ -303,6 +318,7 @@ Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
                         shard.id);
   }
   if (can_seal) co_return PlanLosslessRecovery(view, shard, reports, candidates);
+  CO_RETURN_IF_ERROR(CheckNoMemberFollowsPrimary(shard, reports));
   CO_RETURN_IF_ERROR(co_await AddRetainedCandidates(loop, view, shard.id, reports, candidates));
   const auto is_eligible = [&](const Candidate& copy) {
     return copy.node == request.source_node.value_or(copy.node);
@@ -332,13 +348,15 @@ Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
       PlanShardRecovery(view, shard.id,
                         {id, survivor.node, survivor.path.empty() && !is_salvaged, other_copies},
                         ListUnreachableNodes(reports)));
+  CO_ASSIGN_OR_RETURN(auto fenced_nodes, co_await FindNodesToFence(loop, view, shard.id, reports));
   co_return RecoveryPlan{
       .choice = {shard.epoch, survivor.node, survivor.end_epoch, survivor.end_address,
                  survivor.is_damaged},
       .survivor_description = DescribeCandidate(survivor),
       .description = DescribeLoss(shard, reports, candidates) +
                      DescribeMigrationLoss(view, shard.id, survivor, endangered_slots),
-      .step = std::move(step)};
+      .step = std::move(step),
+      .fenced_nodes = std::move(fenced_nodes)};
 }
 
 // Returns nullopt if a record has changed meanwhile.
@@ -348,12 +366,20 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   if (!view->placements.contains(request.shard)) {
     co_return MakeError(ErrorCode::kNotFound, "shard {} has no placement", request.shard);
   }
-  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await PlanRecovery(loop, *view, request));
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await PlanRecovery(loop, *view, reports, request));
   CO_ASSIGN_OR_RETURN(auto recovery,
                       co_await FetchRecordOr(*loop.metadata, RecoveryRecord{.id = request.shard}));
   MetadataTransaction transaction;
   if (request.accepts_data_loss) {
     CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, plan, request));
+    if (!plan.fenced_nodes.empty()) {
+      const Status fenced =
+          co_await FenceSilentPrimary(loop, *view, request.shard, reports, plan.fenced_nodes);
+      if (!fenced && fenced.error().code == ErrorCode::kConflict) co_return std::nullopt;
+      CO_RETURN_IF_ERROR(fenced);
+    }
     transaction = std::move(plan.step.transaction);
     RequireUnchanged(transaction, recovery);
   } else {
@@ -369,8 +395,12 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   }
   CO_RETURN_IF_ERROR(committed);
   if (!request.accepts_data_loss) {
-    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
-                        plan.description);
+    const std::string delay = fmt::format(
+        ". It first waits {} s, after which copies that are only cut off have stopped "
+        "serving",
+        kRecoveryFenceDelay / 1s);
+    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}{}",
+                        plan.description, plan.fenced_nodes.empty() ? "" : delay);
   }
   LogWarning("{}; {}", plan.description, plan.step.description);
   co_return plan.description;

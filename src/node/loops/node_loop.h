@@ -123,6 +123,8 @@ class NodeLoop {
   std::set<uint16_t> open_peer_ports;       // Probes connect to these.
   // On the control loop: for each copy of the node, what to report while it is not open.
   std::map<ShardId, std::string> closed_copy_details;
+  // On the control loop: each fence epoch that the node has reported, and when it first did.
+  std::map<ShardId, std::pair<Epoch, MonotonicTime>> recovery_fences;
   LogEndCache retained_log_ends{runtime, node.scheduler};  // On the control loop.
 
   bool is_stopping = false;

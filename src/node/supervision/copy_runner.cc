@@ -14,6 +14,7 @@
 #include "node/admin/copy_verifier.h"
 #include "node/admin/full_disk_handover.h"
 #include "node/admin/full_replica_resync.h"
+#include "node/admin/recovery_fencing.h"
 #include "node/supervision/copy_health.h"
 #include "node/supervision/format_converter.h"
 #include "node/supervision/primary_takeover.h"
@@ -116,7 +117,8 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                                .host = node.options.advertised_host,
                                .client_port = identity.client_port,
                                .peer_port = identity.peer_port()},
-                      .directory = options.store.directory};
+                      .directory = options.store.directory,
+                      .ask_most_nodes = std::bind_front(AskMostNodes, std::ref(loop))};
   CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));
   Migrator migrator(context, *replicator);
 

@@ -86,6 +86,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) = 0;
   // Has no timeout of its own.
   virtual Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) = 0;
+  // Whether the host answers that nothing listens on the port. Has no timeout of its own.
+  virtual Task<bool> IsConnectionRefused(Endpoint endpoint) = 0;
 };
 
 }  // namespace pinkv

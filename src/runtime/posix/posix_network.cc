@@ -205,6 +205,19 @@ Task<Result<std::unique_ptr<Socket>>> PosixNetwork::Connect(Endpoint endpoint) {
   co_return MakeSystemError(ErrorCode::kUnavailable, error, "connect to", endpoint.ToString());
 }
 
+Task<bool> PosixNetwork::IsConnectionRefused(Endpoint endpoint) {
+  const auto addresses = co_await ResolveWithCache(executor_, endpoint);
+  if (!addresses) co_return false;
+  for (const SocketAddress& address : *addresses) {
+    const FileDescriptor descriptor = CreateSocket(address);
+    if (!descriptor.is_valid() ||
+        co_await ConnectDescriptor(descriptor.get(), address) != ECONNREFUSED) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 Task<int> PosixNetwork::ConnectDescriptor(int descriptor, const SocketAddress& address) {
   // Repeating the call reports the outcome of the attempt in progress.
   while (connect(descriptor, address.get(), address.size) != 0) {

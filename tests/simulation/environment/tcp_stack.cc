@@ -90,6 +90,11 @@ Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
                       endpoint.ToString());
 }
 
+Task<bool> TcpStack::IsConnectionRefused(Endpoint endpoint) {
+  co_return network_.FindServer(endpoint.host, endpoint.port) != nullptr &&
+      !co_await Connect(endpoint);
+}
+
 std::unique_ptr<Socket> TcpStack::AcceptHandshake(TcpStack& client, uint16_t port) {
   const auto listener = listeners_.find(port);
   const auto link = network_.GetLink(client, *this);

@@ -25,6 +25,7 @@ class TcpStack final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) override;
   // "localhost" and "127.0.0.1" mean this host, unless a machine has that name.
   Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) override;
+  Task<bool> IsConnectionRefused(Endpoint endpoint) override;
 
   const std::string& host() const { return host_; }
   uint64_t sent_bytes() const { return sent_bytes_; }

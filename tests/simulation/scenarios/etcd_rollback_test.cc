@@ -20,7 +20,8 @@ constexpr ShardId kShard{0};
 
 class RollbackScenario : public Scenario {
  public:
-  explicit RollbackScenario(std::string_view name, ClusterOptions options = {.node_count = 6})
+  // With nine nodes, retiring one logs no new node count.
+  explicit RollbackScenario(std::string_view name, ClusterOptions options = {.node_count = 9})
       : Scenario(name, WithOneShard(std::move(options))), primary(&GetPrimaryNode(kShard)) {
     for (SimulatedNode& node : nodes()) {
       if (&node != primary) (node.FindCopy(kShard) ? replicas : spares).push_back(&node);

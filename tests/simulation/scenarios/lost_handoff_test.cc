@@ -66,6 +66,17 @@ class LostHandoffScenario : public testing::Test {
     }
   }
 
+  // Most nodes are silent, so the recovery requires a declaration that the primary is gone.
+  void RecoverSourceWhileTargetIsSilent() {
+    SimulatedMachine& machine = cluster_.client_machine();
+    const std::string primary = cluster_.GetPrimaryNode(source_).name();
+    ASSERT_TRUE(cluster_.simulation().RunTask(
+        machine,
+        SendCommand(machine, survivor_->GetSeedEndpoint(), {"PINKV", "disk-lost", primary})));
+    cluster_.simulation().RunFor(100ms);
+    cluster_.RecoverShard(source_, survivor_);
+  }
+
   // Returns the description of the loss.
   std::string RecoverFromSavedDisk(ShardId shard) {
     StopCopies(shard);
@@ -330,7 +341,7 @@ TEST_F(LostHandoffScenario, MigrationStartsAgainIfTheSourceHasLostItsCut) {
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
   SimulatedMachine& machine = cluster_.client_machine();
-  cluster_.RecoverShard(source_, survivor_);
+  RecoverSourceWhileTargetIsSilent();
   cluster_.simulation().RunFor(5s);
   // The silent target may own the slot.
   ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "new"}).contains("MOVED"));
@@ -365,7 +376,7 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesNoSlotThatItsTargetHasActivated
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
   ASSERT_EQ(cluster_.GetView().FindSlotOwner(slot_), source_);
-  cluster_.RecoverShard(source_);
+  RecoverSourceWhileTargetIsSilent();
   cluster_.simulation().RunFor(10s);
   ASSERT_TRUE(CallPrimary(source_, {"APPEND", kKey, "lost"}).contains("MOVED"));
   EXPECT_TRUE(cluster_.RunAdminCommand({"status"}).contains("recovered_slots_unserved"));
@@ -393,7 +404,7 @@ TEST_F(LostHandoffScenario, RecoveredSourceServesTheSlotOfAMigrationCancelledBef
   survivor_->disk().RestoreSnapshot(snapshot_.value());
   survivor_->Start();
   cluster_.simulation().RunFor(3s);
-  cluster_.RecoverShard(source_);
+  RecoverSourceWhileTargetIsSilent();
   cluster_.simulation().RunFor(10s);
   EXPECT_EQ(CallPrimary(source_, {"APPEND", kKey, "new"}), "6");
 }

@@ -1,0 +1,62 @@
+#include "cluster/membership/recovery_fence.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "cluster/membership/logged_membership.h"
+
+namespace pinkv {
+namespace {
+
+// ShardRecord::node_count may be wrong by this fraction.
+constexpr int64_t kNodeCountToleranceDivisor = 8;
+
+}  // namespace
+
+ShardRecord AnnounceRecovery(ShardRecord record) {
+  ++record.reserved_epoch.value;
+  record.reserved_by = {};
+  return record;
+}
+
+bool IsRecoveryAnnounced(const ShardRecord& record) {
+  return record.reserved_epoch > record.epoch && record.reserved_by == CopyId{};
+}
+
+Epoch GetFenceEpoch(const ShardRecord& record) {
+  return IsRecoveryAnnounced(record) ? record.reserved_epoch : record.recovery_epoch;
+}
+
+uint32_t CountClusterNodes(const ClusterView& view) {
+  return std::ranges::count_if(view.nodes,
+                               [](const auto& entry) { return !entry.second.record.is_retired; });
+}
+
+bool IsNodeCountOutdated(const ShardRecord& record, const ClusterView& view) {
+  const int64_t recorded_count = record.node_count;
+  return std::abs(CountClusterNodes(view) - recorded_count) * kNodeCountToleranceDivisor >
+         recorded_count;
+}
+
+bool AreMostNodes(const ShardRecord& record, size_t node_count) {
+  return node_count > record.node_count / 2;
+}
+
+bool CanServeAlone(const ShardRecord& record, const std::set<std::string>& nodes) {
+  const Member* primary = record.FindMember(record.primary);
+  return primary != nullptr && nodes.contains(primary->node) &&
+         std::ranges::any_of(record.members, [&](const Member& member) {
+           return member.is_voter && &member != primary && nodes.contains(member.node);
+         });
+}
+
+// The primary may not know a learner that has no role.
+bool CanRenewLeaseAlone(const ShardRecord& record, const std::set<std::string>& nodes) {
+  const VoterConfiguration configuration = GetConfiguration(record);
+  return AreMostNodes(record, nodes.size()) ||
+         std::ranges::all_of(record.members, [&](const Member& member) {
+           return !HasRole(configuration, member.copy) || nodes.contains(member.node);
+         });
+}
+
+}  // namespace pinkv

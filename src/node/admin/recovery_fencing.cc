@@ -1,0 +1,141 @@
+#include "node/admin/recovery_fencing.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "cluster/membership/recovery_fence.h"
+#include "node/admin/admin_client.h"
+
+namespace pinkv {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+// The requests share the event loop of a serving copy.
+constexpr size_t kMaxConcurrentRequests = 32;
+
+struct FenceReport {
+  std::string node;
+  Epoch fence_epoch;
+  int64_t age_ms = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FenceReport, node, fence_epoch, age_ms)
+
+Task<Result<FenceReport>> FetchFenceReport(NodeLoop& loop, const NodeRecord& node, ShardId shard) {
+  CO_ASSIGN_OR_RETURN(const std::string reply,
+                      co_await CallAdminCommand(loop.runtime, node.seed_endpoint,
+                                                {"recovery-fence", std::to_string(shard.value)},
+                                                kRequestTimeout, loop.GetNodeCredentials()));
+  CO_ASSIGN_OR_RETURN(FenceReport report, ParseJson<FenceReport>(reply));
+  if (report.node == node.name) co_return report;
+  co_return MakeError(ErrorCode::kNotFound, "{} now belongs to node {:?}",
+                      node.seed_endpoint.ToString(), report.node);
+}
+
+// Runs `visit(const NodeRecord&)`, which returns a Task<>, for the nodes of `view` concurrently.
+Task<> VisitNodes(NodeLoop& loop, const ClusterView& view, auto visit) {
+  std::vector<const NodeRecord*> nodes;
+  for (const auto& [name, node] : view.nodes) nodes.push_back(&node.record);
+  (void)co_await RunConcurrently(loop.runtime, nodes.size(), kMaxConcurrentRequests,
+                                 [&](size_t index) -> Task<Status> {
+                                   co_await visit(*nodes[index]);
+                                   co_return {};
+                                 });
+}
+
+// A process that starts later needs etcd, and so learns of the recovery.
+Task<bool> IsStopped(NodeLoop& loop, const NodeRecord& node) {
+  const auto is_refused = [&]() -> Task<Result<bool>> {
+    co_return co_await loop.runtime.network().IsConnectionRefused(node.seed_endpoint);
+  };
+  co_return (co_await WithTimeout(loop.runtime, kRequestTimeout, is_refused())).value_or(false);
+}
+
+bool IsDeclaredLost(const ShardRecord& shard, const NodeRecord& node) {
+  return std::ranges::any_of(node.lost_copies,
+                             [&](CopyId copy) { return shard.FindMember(copy) != nullptr; });
+}
+
+Task<Result<std::string>> DescribeFenceOnControlLoop(NodeLoop& loop, ShardId shard) {
+  const ClusterView& view = *loop.cluster.view();
+  const auto entry = view.shards.find(shard);
+  if (entry == view.shards.end()) {
+    co_return MakeError(ErrorCode::kNotFound, "this node knows no shard {}", shard);
+  }
+  const Epoch epoch = GetFenceEpoch(entry->second.record);
+  const MonotonicTime now = loop.runtime.Now();
+  auto& [known_epoch, first_time] = loop.recovery_fences[shard];
+  if (std::exchange(known_epoch, epoch) != epoch) first_time = now;
+  co_return FormatJson(FenceReport{loop.node.info.name, epoch, (now - first_time) / 1ms});
+}
+
+}  // namespace
+
+Task<Result<std::string>> DescribeRecoveryFence(NodeLoop& loop, ShardId shard) {
+  return loop.CallOnLoop<Result<std::string>>(kControlLoopIndex, [shard](NodeLoop& control_loop) {
+    return DescribeFenceOnControlLoop(control_loop, shard);
+  });
+}
+
+Task<bool> AskMostNodes(NodeLoop& loop, ShardRecord shard, Epoch epoch) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
+  const auto view = loop.cluster.view();
+  size_t unaware_count = 0;
+  co_await VisitNodes(loop, *view, [&](const NodeRecord& node) -> Task<> {
+    if (AreMostNodes(shard, unaware_count)) co_return;
+    const Result<FenceReport> report = co_await FetchFenceReport(loop, node, shard.id);
+    if (report && report->fence_epoch <= epoch) ++unaware_count;
+  });
+  co_return AreMostNodes(shard, unaware_count);
+}
+
+Task<Result<std::set<std::string>>> FindNodesToFence(NodeLoop& loop, const ClusterView& view,
+                                                     ShardId shard, const NodeReports& reports) {
+  const ShardRecord& record = view.shards.at(shard).record;
+  std::set<std::string> nodes;
+  if (record.node_count == 0) co_return nodes;  // Its primary has no lease.
+  co_await VisitNodes(loop, view, [&](const NodeRecord& node) -> Task<> {
+    if (!reports.at(node.name) && !IsDeclaredLost(record, node) &&
+        !co_await IsStopped(loop, node)) {
+      nodes.insert(node.name);
+    }
+  });
+  if (!CanServeAlone(record, nodes)) co_return std::set<std::string>();
+  if (!CanRenewLeaseAlone(record, nodes)) co_return nodes;
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      "nothing was changed: {} do not answer, and if they are only cut off, they are enough to "
+      "keep serving shard {}. Make sure that {} is off, and say so with `pinkv drain-node {} "
+      "--disk-lost`",
+      fmt::join(nodes, ", "), shard, record.FindMember(record.primary)->node,
+      record.FindMember(record.primary)->node);
+}
+
+Task<Status> FenceSilentPrimary(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                const NodeReports& reports, std::set<std::string> silent_nodes) {
+  const auto& [record, revision] = view.shards.at(shard);
+  const std::string names = fmt::to_string(fmt::join(silent_nodes, ", "));
+  std::set<std::string> unaware_nodes = std::move(silent_nodes);
+  const bool is_announced = IsRecoveryAnnounced(record);
+  Duration max_age{};
+  if (is_announced) {
+    co_await VisitNodes(loop, view, [&](const NodeRecord& node) -> Task<> {
+      if (!reports.at(node.name)) co_return;
+      const Result<FenceReport> report = co_await FetchFenceReport(loop, node, shard);
+      const bool is_aware = report && report->fence_epoch == GetFenceEpoch(record);
+      const Duration age = is_aware ? report->age_ms * 1ms : 0ms;
+      if (age < kRecoveryFenceDelay) unaware_nodes.insert(node.name);
+      max_age = std::max(max_age, age);
+    });
+    if (!CanRenewLeaseAlone(record, unaware_nodes)) co_return {};
+  } else {
+    CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, AnnounceRecovery(record), revision));
+  }
+  co_return MakeError(ErrorCode::kInProgress,
+                      "{} may only be cut off; waiting until they have stopped serving shard {} "
+                      "({} of {} s)",
+                      names, shard, max_age / 1s, kRecoveryFenceDelay / 1s);
+}
+
+}  // namespace pinkv

@@ -1,0 +1,177 @@
+// `recover-shard` beside a primary and a replica that are only cut off, and still reach clients.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/recovery_fence.h"
+#include "node/admin/admin_client.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ShardId kShard{0};
+constexpr std::string_view kOk = R"("OK")";
+
+class FenceScenario : public Scenario {
+ public:
+  FenceScenario(std::string_view name, uint32_t node_count)
+      : Scenario(name, {.node_count = node_count, .shard_count = 1}),
+        primary(&GetPrimaryNode(kShard)),
+        endpoint_(GetShard(kShard).FindMember(GetShard(kShard).primary)->GetClientEndpoint()) {
+    for (SimulatedNode& node : nodes()) {
+      if (&node != primary) (node.FindCopy(kShard) ? replicas : spares).push_back(&node);
+    }
+    replica_endpoint_ =
+        GetShard(kShard).FindMember(replicas[0]->FindCopy(kShard)->id)->GetClientEndpoint();
+  }
+
+  // They reach each other and the clients, but neither etcd nor the other nodes.
+  void CutOff(const std::vector<SimulatedNode*>& group) {
+    for (SimulatedNode& other : nodes()) {
+      // A recovery abandons what the group commits from now on.
+      other.machine().SetTurnObserver([] {});
+      if (std::ranges::count(group, &other) > 0) continue;
+      for (const SimulatedNode* node : group) BlockLinks(*node, other);
+    }
+    for (const SimulatedNode* node : group) metadata().SetReachable(node->machine(), false);
+  }
+
+  void BlockLinks(const SimulatedNode& first, const SimulatedNode& second) {
+    simulation().network().BlockLink(first.name(), second.name());
+    simulation().network().BlockLink(second.name(), first.name());
+  }
+
+  std::string WriteToFirstPrimary() {
+    return simulation()
+        .RunTask(client_machine(), SendCommand(client_machine(), endpoint_, {"SET", "key", "1"}))
+        .value_or("no reply");
+  }
+
+  std::string ReadFromFirstReplica() {
+    return simulation()
+        .RunTask(client_machine(), SendCommand(client_machine(), replica_endpoint_, {"GET", "key"}))
+        .value_or("no reply");
+  }
+
+  void ExpectWritesFor(Duration duration) {
+    for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(200ms)) {
+      const Duration start = GetElapsedTime();
+      ASSERT_EQ(WriteToFirstPrimary(), kOk);
+      ASSERT_LT(GetElapsedTime() - start, 100ms);
+    }
+  }
+
+  std::string RunDryRun(const SimulatedNode& seed) {
+    return simulation()
+        .RunTask(client_machine(), CallAdminCommand(client_machine(), seed.GetSeedEndpoint(),
+                                                    {"recover-shard", "0"}, 20s))
+        .error()
+        .message;
+  }
+
+  SimulatedNode* primary;
+  std::vector<SimulatedNode*> replicas;
+  std::vector<SimulatedNode*> spares;
+
+ private:
+  Endpoint endpoint_;
+  Endpoint replica_endpoint_;
+};
+
+TEST(RecoveryFenceScenario, CopiesThatAreCutOffStopServingBeforeTheRecoveryBegins) {
+  for (const bool reaches_other_nodes : {false, true}) {
+    FenceScenario scenario(fmt::format("cut off, other nodes {}", reaches_other_nodes), 5);
+    SimulatedNode& survivor = *scenario.replicas[1];
+    if (reaches_other_nodes) {
+      // Until the announcement, these nodes renew the lease.
+      for (SimulatedNode* node : {scenario.primary, scenario.replicas[0]}) {
+        scenario.BlockLinks(*node, survivor);
+        scenario.metadata().SetReachable(node->machine(), false);
+      }
+      ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(1min));
+      for (SimulatedNode& node : scenario.nodes()) node.machine().SetTurnObserver([] {});
+    } else {
+      scenario.CutOff({scenario.primary, scenario.replicas[0]});
+      ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(3s));
+    }
+    ASSERT_EQ(scenario.ReadFromFirstReplica(), R"("1")");
+    EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("first waits 35 s"));
+    scenario.RecoverShard(kShard, &survivor);
+    EXPECT_NE(scenario.primary->FindCopy(kShard)->replicator.role(), ServingRole::kPrimary);
+    EXPECT_NE(scenario.WriteToFirstPrimary(), kOk);
+    EXPECT_NE(scenario.ReadFromFirstReplica(), R"("1")");
+    scenario.WaitUntil("the survivor serves", [&] {
+      return survivor.FindCopy(kShard)->replicator.role() == ServingRole::kPrimary;
+    });
+  }
+}
+
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileTheSilentNodesCouldKeepServing) {
+  FenceScenario scenario("most nodes are cut off", 5);
+  SimulatedNode& survivor = *scenario.replicas[1];
+  scenario.CutOff({scenario.primary, scenario.replicas[0], scenario.spares[0]});
+  ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(1min));
+  EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
+
+  scenario.primary->LosePower();
+  ASSERT_TRUE(scenario.simulation().RunTask(
+      scenario.client_machine(),
+      CallAdminCommand(scenario.client_machine(), survivor.GetSeedEndpoint(),
+                       {"disk-lost", scenario.primary->name()}, 20s)));
+  scenario.RunFor(1s);
+  const Duration start = scenario.GetElapsedTime();
+  scenario.RecoverShard(kShard, &survivor);
+  EXPECT_LT(scenario.GetElapsedTime() - start, kServingLeaseDuration);
+}
+
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileAMemberHearsThePrimary) {
+  FenceScenario scenario("only the seed is cut off", 5);
+  SimulatedNode& seed = *scenario.spares[0];
+  scenario.BlockLinks(seed, *scenario.primary);
+  scenario.BlockLinks(seed, *scenario.replicas[0]);
+  EXPECT_THAT(scenario.RunDryRun(seed), HasSubstr("still hears a primary"));
+  scenario.ExpectWritesFor(1s);
+}
+
+TEST(RecoveryFenceScenario, ShardServesThroughALongOutageOfEtcd) {
+  // With most nodes down but all members up, and with one of three nodes down.
+  for (const uint32_t node_count : {7, 3}) {
+    FenceScenario scenario(fmt::format("outage of etcd, {} nodes", node_count), node_count);
+    scenario.metadata().SetAvailable(false);
+    for (SimulatedNode* node :
+         node_count == 3 ? std::vector{scenario.replicas[0]} : scenario.spares) {
+      node->LosePower();
+    }
+    scenario.RunFor(1s);
+    scenario.ExpectWritesFor(5min);
+  }
+}
+
+TEST(RecoveryFenceScenario, ShardWithAMemberDownServesBesideEtcdAlone) {
+  FenceScenario scenario("most nodes are down", 7);
+  scenario.spares.push_back(scenario.replicas[0]);
+  for (SimulatedNode* node : scenario.spares) node->LosePower();
+  scenario.RunFor(1s);
+  scenario.ExpectWritesFor(3min);
+}
+
+TEST(RecoveryFenceScenario, PrimaryServesAgainOnceItsLeaseIsRenewed) {
+  FenceScenario scenario("expired lease", 5);
+  scenario.metadata().SetAvailable(false);
+  for (SimulatedNode* node : {scenario.replicas[0], scenario.spares[0], scenario.spares[1]}) {
+    node->machine().Pause();
+  }
+  scenario.RunFor(kServingLeaseDuration + 1s);
+  EXPECT_THAT(scenario.WriteToFirstPrimary(), HasSubstr("TRYAGAIN"));
+  scenario.spares[0]->machine().Resume();
+  scenario.RunFor(6s);
+  EXPECT_EQ(scenario.WriteToFirstPrimary(), kOk);
+}
+
+}  // namespace
+}  // namespace pinkv
