@@ -276,16 +276,17 @@ def test_recovery_that_no_node_has_saved_keeps_the_abandoned_copies(
     saved_records = read_saved_records(cluster)
     survivor, replica = (copy["node"] for copy in cluster.get_copies(0, "replica"))
     abandoned = [replica, cluster.get_primary(0)["node"]]
+    connection = cluster.connect_to_primary("abandoned")
     cluster.kill_node(survivor)
-    cluster.create_client().execute_command("SET", "abandoned", "only on two copies")
+    connection.execute_command("SET", "abandoned", "only on two copies")
     for name in abandoned:
         cluster.pause_node(name)
     for name in abandoned:
         cluster.kill_node(name)
     cluster.start_node(survivor)
     recover_shard(cluster)
-    cluster.create_client().execute_command("SET", "later", "kept")
     cluster.wait_until_healthy()
+    cluster.connect_to_primary("later").execute_command("SET", "later", "kept")
     cluster.stop_cluster()
 
     for path, content in saved_records.items():
@@ -330,11 +331,12 @@ def test_unsaved_elections_are_not_taken_for_a_recovery(start_cluster):
     saved_records = read_saved_records(cluster)
     for _ in range(2):
         cluster.run_admin_command("failover", "--shard", 0, "--wait")
+    cluster.wait_until_healthy()
     outdated, truncated = (copy["node"] for copy in cluster.get_copies(0, "replica"))
     missing = cluster.get_primary(0)["node"]
-    cluster.wait_until_healthy()
+    connection = cluster.connect_to_primary("key")
     cluster.kill_node(outdated)
-    cluster.create_client().execute_command("SET", "key", "acknowledged")
+    connection.execute_command("SET", "key", "acknowledged")
     cluster.kill_node(truncated)
     cluster.wipe_node(missing)
     for path in (cluster.directory / truncated).glob("shard-0-*/*.log"):

@@ -187,6 +187,7 @@ TEST(EtcdRollbackScenario, OneOfTwoVotersIsNotElectedWithoutTheWitness) {
   scenario.WaitForVoter(witness, false);
   scenario.RunFor(1s);
   voter.machine().Pause();
+  scenario.simulation().network().BlockLink(scenario.primary->name(), voter.name());
   scenario.metadata().SetReachable(voter.machine(), false);
   scenario.BackUpEtcd();
   witness.machine().Resume();
