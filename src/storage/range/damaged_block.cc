@@ -22,6 +22,8 @@ constexpr size_t kMinDifferenceDistance = 4;
 constexpr size_t kMaxSearchBytes = 256 * kMiB;
 constexpr size_t kMinAttemptCount = 16;
 constexpr size_t kSearchBytesPerStep = 128 * kKiB;
+// An attempt visits each candidate key, of which a small block can have thousands.
+constexpr size_t kSearchBytesPerChoice = 8;
 
 // Finds the entries by their keys alone. The last value is known to end only in a block that
 // exceeds kTargetBlockBytes, which has one entry.
@@ -214,8 +216,9 @@ Task<std::string> DamagedBlock::Rebuild(Executor& executor) const {
 Task<std::string> DamagedBlock::SearchEdits(Executor& executor) const {
   const std::vector<Edit> edits = ListEdits();
   const std::string checksum = stored_.substr(stored_.size() - sizeof(uint64_t));
-  const size_t attempt_count = std::max(kMaxSearchBytes / stored_.size(), kMinAttemptCount);
-  const size_t attempts_per_step = kSearchBytesPerStep / stored_.size() + 1;
+  const size_t attempt_bytes = std::max(stored_.size(), kSearchBytesPerChoice * choices_.size());
+  const size_t attempt_count = std::max(kMaxSearchBytes / attempt_bytes, kMinAttemptCount);
+  const size_t attempts_per_step = kSearchBytesPerStep / attempt_bytes + 1;
   std::vector<size_t> subset;
   std::vector<Edit> selected;
   for (size_t attempt = 0; attempt < attempt_count; ++attempt) {

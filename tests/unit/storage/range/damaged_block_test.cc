@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 
 #include "simulation/environment/simulation.h"
@@ -27,6 +28,10 @@ class DamagedBlockTest : public testing::Test {
       builder.Add({key, value, 1});
       hashes.push_back(ComputeFilterHash(block_.extent.collection, key));
     }
+    FinishBlock(builder, hashes);
+  }
+
+  void FinishBlock(BlockBuilder& builder, std::span<const uint64_t> hashes) {
     const BlockWeights weights = builder.ComputeWeights();
     intact_ = builder.Finish(ComputeBlockSeed(kSalt, block_.extent.collection, 0));
     const auto group = std::make_shared<BlockGroup>();
@@ -94,6 +99,32 @@ TEST_F(DamagedBlockTest, EntriesSurviveTheirDirectory) {
   const std::string without_end = InvertBytes({{1100, intact_.size()}});
   EXPECT_TRUE(IsRebuilt(CombineBlocks(without_start, without_end)));
   EXPECT_TRUE(CombineBlocks(without_end, without_start).MakeGuess() == intact_);
+}
+
+// A key space without values has no filter, so each key of the other copies is a candidate.
+TEST_F(DamagedBlockTest, SearchInASmallBlockTakesAboutAsLongAsInAFullOne) {
+  const auto make_key = [](int score) { return std::string(ScoreKey(score, "member").view()); };
+  const auto measure_failing_search = [&](int candidate_count) {
+    DamagedBlock damaged(block_, kSalt, InvertBytes({{0, 10}}));
+    for (int score = 0; score < candidate_count; ++score) {
+      damaged.AddVersions(make_key(score), std::array{DamagedBlock::Version("")}, std::nullopt);
+    }
+    const std::clock_t start_time = std::clock();
+    EXPECT_FALSE(IsRebuilt(damaged));
+    return std::clock() - start_time;
+  };
+  const auto build_score_block = [&](int first_score, int entry_count) {
+    BlockBuilder builder;
+    for (int index = 0; index < entry_count; ++index) {
+      builder.Add({make_key(first_score + index), "", 1});
+    }
+    FinishBlock(builder, {});
+  };
+  block_.extent.space_id = KeySpaceId::kByScore;
+  build_score_block(/*first_score=*/1000, /*entry_count=*/200);
+  const std::clock_t full_block_time = measure_failing_search(/*candidate_count=*/200);
+  build_score_block(/*first_score=*/2500, /*entry_count=*/1);
+  EXPECT_LT(measure_failing_search(/*candidate_count=*/2500), 20 * full_block_time);
 }
 
 }  // namespace
