@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "storage/range/run_writer.h"
 
 #include "storage/range/merge_policy.h"
@@ -15,6 +17,23 @@ constexpr uint64_t kCutSectionDivisor = 4;
 // A cleanup skips the files of which at most this fraction is dead, unless disk space is scarce.
 constexpr uint64_t kToleratedDeadDivisor = 16;
 constexpr size_t kBoundariesPerStep = 256;
+
+// Version 2 can add more bytes than a merge frees, so while space is scarce, `runs` of mainly
+// version 1 keep that version. See journal/bug-342-run-version-2-fills-disk.md.
+RunVersion SelectMaxVersion(const StorageContext& context, std::span<const RunRef> runs) {
+  if (!context.MustMinimizeGarbage() ||
+      !std::ranges::max(runs, {}, &Run::disk_bytes)->HasVersion(RunVersion::kVersion1)) {
+    return RunVersion::kVersion2;
+  }
+  for (const RunRef& run : runs) {
+    for (const SlotRunRef& part : run->parts()) {
+      for (const Extent& extent : part->extents) {
+        if (extent.space_id > KeySpaceId::kByScore) return RunVersion::kVersion2;
+      }
+    }
+  }
+  return RunVersion::kVersion1;
+}
 
 }  // namespace
 
@@ -185,7 +204,8 @@ Task<Result<RunLayout>> MergeStep::WriteRange(const Output& output, std::span<co
   for (const Input& input : inputs_) run_bytes += input.layout.run->disk_bytes();
   RunWriter writer(
       *context_, output.cache, WorkClass::kCompaction, output.older_run_bytes, run_bytes,
-      [&](const KeySpace& space) { return output.changes.GetLastChange(runs, space); });
+      [&](const KeySpace& space) { return output.changes.GetLastChange(runs, space); },
+      SelectMaxVersion(*context_, runs));
   if (writer.version() == RunVersion::kVersion2) merger.KeepRemovals(output.lost);
   writer.SetLowerBound(begin.space, begin.key);
   bool has_begun = false;

@@ -1,5 +1,7 @@
 #include "storage/range/run_writer.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "storage/range/bloom_filter.h"
 
@@ -24,11 +26,11 @@ std::string_view FindSeparator(std::string_view previous_key, std::string_view k
 
 RunWriter::RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class,
                      uint64_t older_run_bytes, uint64_t input_bytes,
-                     LastChangeQuery get_last_change)
+                     LastChangeQuery get_last_change, RunVersion max_version)
     : context_(context),
       cache_(cache),
       work_class_(work_class),
-      version_(SelectRunVersion(context)),
+      version_(std::min(SelectRunVersion(context), max_version)),
       get_last_change_(std::move(get_last_change)),
       is_small_run_(2 * input_bytes < older_run_bytes),
       caches_score_blocks_(input_bytes <= std::min(older_run_bytes / kCachedRunDivisor,
@@ -52,6 +54,8 @@ Task<Status> RunWriter::PrepareStep() {
 }
 
 void RunWriter::Add(const KeySpace& space, const Entry& entry) {
+  // Version 1 would read it as a member with an empty value.
+  if (entry.marks_absence && entry.weight == 0 && version_ == RunVersion::kVersion1) return;
   if (space != space_) {
     BeginKeySpace(space);
   } else if (!block_.HasCapacityFor(entry)) {

@@ -23,7 +23,8 @@ class RunWriter {
   // Written blocks are added to `cache` while it has unused capacity. The sizes of all older runs
   // and of this run's input decide the size of its filters.
   RunWriter(StorageContext& context, BlockCache& cache, WorkClass work_class,
-            uint64_t older_run_bytes, uint64_t input_bytes, LastChangeQuery get_last_change);
+            uint64_t older_run_bytes, uint64_t input_bytes, LastChangeQuery get_last_change,
+            RunVersion max_version = RunVersion::kVersion2);
 
   RunVersion version() const { return version_; }
 
@@ -33,7 +34,7 @@ class RunWriter {
   // Writes buffered output and starts a new file if necessary. Awaited before each bounded series
   // of Add calls.
   Task<Status> PrepareStep();
-  // (space, entry.key) strictly increases.
+  // (space, entry.key) strictly increases. Version 1 omits an entry that only marks an absence.
   void Add(const KeySpace& space, const Entry& entry);
   // Add for each entry of `range`.
   void AddEntries(const KeySpace& space, const Block& block, EntryRange range);

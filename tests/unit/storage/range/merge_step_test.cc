@@ -1,6 +1,8 @@
 // Merges that are many times larger than one step.
 #include <gtest/gtest.h>
 
+#include "storage/range/page_reader.h"
+#include "storage/range/run_writer.h"
 #include "unit/storage/range/range_harness.h"
 
 namespace pinkv {
@@ -81,6 +83,62 @@ TEST_F(MergeStepTest, CleanupNearAFullDiskRemovesEvenlySpreadGarbage) {
   simulation_.RunFor(10s);
   EXPECT_FALSE(GetStatistics().has_background_work);
   EXPECT_GT(GetStatistics().written_bytes - initial.written_bytes, initial.disk_bytes / 2);
+}
+
+// Version 2 would add more bytes than the dropped slots have.
+TEST_F(MergeStepTest, CleanupNearAFullDiskKeepsVersion1UnlessAKeySpaceRequiresVersion2) {
+  constexpr uint16_t kUsedSlotCount = 100;
+  harness_.files->set_writes_salted_files(true);
+  for (SlotId slot; slot.value < kUsedSlotCount; ++slot.value) {
+    for (int score = 0; score < 1000; ++score) {
+      harness_.ApplyScore({slot, CollectionId{1}}, GetMemberName(score), std::nullopt, score);
+    }
+  }
+  harness_.TakeCheckpoint();
+  harness_.WaitUntilIdle();
+  const uint64_t initial_bytes = GetStatistics().disk_bytes;
+  harness_.context.is_format_level_5_enabled = true;
+  harness_.context.disk_pressure = DiskPressure::kHigh;
+  SlotSet dropped_slots;
+  for (SlotId slot; slot.value < kUsedSlotCount; slot.value += 10) {
+    dropped_slots = dropped_slots | SlotSet(slot);
+  }
+  const uint64_t written_bytes = GetStatistics().written_bytes;
+  harness_.index->DropSlots(dropped_slots);
+  simulation_.RunFor(10s);
+  ASSERT_GT(GetStatistics().written_bytes - written_bytes, initial_bytes / 2);
+  EXPECT_LT(GetStatistics().disk_bytes, initial_bytes * 92 / 100);
+
+  // These removals make a merge of all runs worthwhile.
+  const range::KeySpace space{kLeaderboard, kFirstOpaqueKeySpace};
+  harness_.index->Apply(MemberRecord{kLeaderboard.slot, kLeaderboard.id, space.space_id, "member",
+                                     /*existed=*/false, "value"});
+  for (SlotId slot{1}; slot.value < 10; ++slot.value) {
+    for (int score = 1; score < 1000; ++score) {
+      harness_.ApplyScore({slot, CollectionId{1}}, GetMemberName(score), score, std::nullopt);
+    }
+  }
+  harness_.TakeCheckpoint();
+  simulation_.RunFor(60s);
+  ASSERT_EQ(GetStatistics().run_count, 1);
+  EXPECT_EQ(harness_.RunChecked(harness_.index->GetValue(space, "member")), "value");
+}
+
+TEST_F(MergeStepTest, AbsenceDoesNotBecomeAMemberInVersion1) {
+  const range::KeySpace space{kLeaderboard, KeySpaceId::kByField};
+  range::BlockCache cache;
+  range::RunWriter writer(
+      harness_.context, cache, WorkClass::kCompaction, /*older_run_bytes=*/0, /*input_bytes=*/0,
+      [](const range::KeySpace&) { return ChangePosition{}; }, range::RunVersion::kVersion1);
+  harness_.RunChecked(writer.PrepareStep());
+  writer.Add(space, {.key = "absent", .marks_absence = true});
+  writer.Add(space, {"member", "value", 1});
+  const range::RunRef run = harness_.RunChecked(writer.Finish());
+  range::PageReader reader(harness_.context);
+  const range::LayerPage page = harness_.Run(
+      reader.Read(range::FindSlices({&run, 1}, space), range::MakeWholeInterval(space)));
+  ASSERT_EQ(page.entries.size(), 1);
+  EXPECT_TRUE(page.entries.contains("member"));
 }
 
 TEST_F(MergeStepTest, MergeFinishesAlthoughTheCopyRestartsAfterEveryStep) {
