@@ -65,7 +65,10 @@ bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
 bool IsLogLarge(Store& store) {
   const LeaseBudget& budget = store.leases().budget();
   const uint64_t reserved_bytes = kReservedSegmentCount * store.context().segment_size_bytes;
-  const uint64_t log_bytes = store.log().CountBytesBefore(store.log().end().address);
+  const RecordLog& log = store.log();
+  // The segments lack the batches that are not written yet, such as a burst after a pause.
+  const uint64_t log_bytes =
+      std::max(log.CountBytesBefore(log.end().address), log.end().address - log.first_address());
   return log_bytes + budget.GetAdditionalBacklogBytes() >= reserved_bytes &&
          log_bytes * budget.CountOpenCopies() >= reserved_bytes;
 }
