@@ -133,7 +133,8 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     std::optional<Buffer> batches = Buffer();
     // Reading a truncated address fails, which makes a paused replica discard its stale data.
     const bool is_paused = is_paused_ && next_address >= store_.log().first_streamable_address();
-    const bool is_batch_due = runtime_.Now() >= next_batch_time_;
+    const MonotonicTime read_time = runtime_.Now();
+    const bool is_batch_due = read_time >= next_batch_time_;
     if (next_address < flush_address_ && !is_paused && is_batch_due) {
       const size_t max_bytes = IsCatchUpPaced(next_address) ? kPacedChunkBytes : kLogChunkBytes;
       batches = store_.log().ReadCachedBatches(next_address, max_bytes);
@@ -159,7 +160,7 @@ Task<Status> LogSender::SendLog(PeerConnection& connection, LogAddress next_addr
     }
     primary_.started_round = std::max(primary_.started_round, message.round);
     next_address = next_address + batches->size();
-    if (!batches->empty()) PaceCatchUp(next_address);
+    if (!batches->empty()) PaceCatchUp(next_address, read_time);
     last_send_time_ = runtime_.Now();
     next_heartbeat = GetNextHeartbeatTime(last_send_time_ + kMinHeartbeatDelay);
     message.timestamps = round_trips_->MakeTimestamps();
@@ -193,13 +194,14 @@ bool LogSender::IsCatchUpPaced(LogAddress sent_address) const {
 }
 
 // Only a new minimum of the lag is charged, so the replica catches up at any write rate.
-void LogSender::PaceCatchUp(LogAddress sent_address) {
+// The interval includes the disk read. Otherwise the controllers would raise their rate to make up
+// for the reads, and the cached end of the log would be sent at that rate.
+void LogSender::PaceCatchUp(LogAddress sent_address, MonotonicTime read_time) {
   const uint64_t lag_bytes = store_.log().end().address - sent_address;
   if (lag_bytes >= min_lag_bytes_) return;
   const uint64_t gained_bytes = std::exchange(min_lag_bytes_, lag_bytes) - lag_bytes;
   if (!IsCatchUpPaced(sent_address)) return;
-  next_batch_time_ =
-      runtime_.Now() + store_.context().scheduler.ChargeCatchUp(runtime_, gained_bytes);
+  next_batch_time_ = read_time + store_.context().scheduler.ChargeCatchUp(runtime_, gained_bytes);
 }
 
 void LogSender::RecordRoundTrip(const StreamAck& ack, bool is_new_round) {

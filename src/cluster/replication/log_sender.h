@@ -65,7 +65,7 @@ class LogSender {
   MonotonicTime GetDelayEnd(const StreamAppend& sent, LogAddress sent_address) const;
   Task<Status> ReceiveAcks(PeerConnection& connection);
   bool IsCatchUpPaced(LogAddress sent_address) const;
-  void PaceCatchUp(LogAddress sent_address);
+  void PaceCatchUp(LogAddress sent_address, MonotonicTime read_time);
   void RecordRoundTrip(const StreamAck& ack, bool is_new_round);
   void RecordReadRequest(uint64_t read_request);
   void AcceptReadRequest();
