@@ -205,11 +205,16 @@ void LoseRangeIndexWrite(LostWriteScenario& scenario, SimulatedNode& node, size_
         .file->sections()
         .data_end();
   };
-  const std::string old_content = node.disk().ReadFile(recreate_hash(1)).value();
-  const uint64_t data_end = get_data_end();
-  // The size of the index depends on the random collection id.
-  std::string path = recreate_hash(2);
-  while (get_data_end() != data_end) path = recreate_hash(2);
+  // The size of the index depends on the random collection id, and grows with the log address.
+  std::string old_content;
+  std::string path;
+  uint64_t data_end = 0;
+  for (int attempt = 0; attempt == 0 || get_data_end() != data_end; ++attempt) {
+    PINKV_CHECK(attempt < 100, "no two consecutive runs have indexes of equal size");
+    old_content = node.disk().ReadFile(recreate_hash(1)).value();
+    data_end = get_data_end();
+    path = recreate_hash(2);
+  }
   const size_t end = AlignUp(data_end, kBlockSize);
   scenario.RestoreBytes(node, path, old_content, end - lost_bytes, end);
 }
