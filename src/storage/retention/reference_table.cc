@@ -52,6 +52,8 @@ Task<Status> ReferenceTable::ExtendReserve(uint64_t file_bytes) {
   if ((*file)->size() < file_bytes) {
     CO_RETURN_IF_ERROR(co_await (*file)->Write(0, EncodeStateFile(format_version_, {}, file_bytes),
                                                WriteMode::kDurable));
+    // After a power loss, the disk may be too full to create the file again.
+    CO_RETURN_IF_ERROR(co_await files_.SyncDirectory());
   }
   reserve_bytes_ = file_bytes;
   co_return {};

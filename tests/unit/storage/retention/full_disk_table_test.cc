@@ -39,6 +39,19 @@ TEST_F(FullDiskTableTest, CrashAtAnyStepKeepsTheEarlierLeases) {
   }
 }
 
+TEST_F(FullDiskTableTest, NewReserveSurvivesAPowerLoss) {
+  // Each power loss drops an unsynced directory entry with a probability of about a half.
+  for (uint64_t id = 2; id < 20; ++id) {
+    disk_.options() = {};
+    Unwrap(RunTask(disk_.Remove("/copy0/leases.reserve")));
+    LosePowerAndRestart();
+    Unwrap(Acquire(MakeRequest(id)));
+    disk_.options().capacity_bytes = 0;
+    LosePowerAndRestart();
+    ASSERT_TRUE(disk_.Exists("/copy0/leases.reserve"));
+  }
+}
+
 TEST_F(FullDiskTableTest, TableIsRemovedIfItsReserveIsMissing) {
   Unwrap(RunTask(disk_.Remove("/copy0/leases.reserve")));
   leases().ReleaseLease(LeaseId{1});
