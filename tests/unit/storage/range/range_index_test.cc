@@ -525,9 +525,13 @@ TEST_F(RangeIndexTest, DigestRejectsOrderingsThatDisagree) {
 TEST_F(RangeIndexTest, CancelledQueryReleasesItsBlocks) {
   AddMembers(harness, kLeaderboard, 0, 20'000);
   // With a second run, the seek pins the block of one while it reads that of the other.
-  TakeIdleCheckpoint();
-  AddMembers(harness, kLeaderboard, 20'000, 100);
-  harness.Reopen(TakeIdleCheckpoint());
+  // A merge may take the first such run.
+  for (int first = 20'000; first == 20'000 || index().GetStatistics().run_count < 2; first += 100) {
+    ASSERT_LT(first, 21'000);
+    TakeIdleCheckpoint();
+    AddMembers(harness, kLeaderboard, first, 100);
+    harness.Reopen(TakeIdleCheckpoint());
+  }
   index().SetMemoryBudget(0);
   const auto visit = [](std::string_view, double) { return true; };
   {
