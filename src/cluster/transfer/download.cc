@@ -112,10 +112,9 @@ class Download {
     return writer_->ReserveBytes(size);
   }
 
-  // A source of version 0.1 sends no token.
   Task<Status> JoinStripes() {
     const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
-    if (token_.empty() || missing_bytes < kMinStripedSegments * context_.segment_size_bytes) {
+    if (missing_bytes < kMinStripedSegments * context_.segment_size_bytes) {
       co_return {};
     }
     const size_t stripe_count =

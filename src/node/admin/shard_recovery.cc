@@ -36,7 +36,7 @@ struct Candidate {
   LogAddress end_address;
   bool is_damaged = false;
   std::string path;                     // Empty if the copy is open.
-  std::optional<SlotSet> held_slots{};  // Unknown to version 0.3, and if the log is slow to read.
+  std::optional<SlotSet> held_slots{};  // Unknown if the log is slow to read.
   bool has_io_error = false;
 };
 
