@@ -87,7 +87,8 @@ Three more defaults of bug 317 were guarded only by a note.
 - **tmpfs.** `insecure` does not waive this one: it is about the network, and benchmarks set it.
 - **etcd's status.** A denial skipped the check for a restored snapshot, and so did any four failures in a row.
   Now a denial ends the node, and other failures are retried; the node could not open a copy without etcd anyway.
-  `--check` only warns about a silent etcd, because `systemctl reload` runs it.
+  `--check` only warns about a silent etcd, because `systemctl reload` runs it. It fails if etcd rejects the
+  login or wants a user: a warning there let an upgrade restart a node that could never reach its records.
 
 ## The Accept header
 

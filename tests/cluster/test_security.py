@@ -433,8 +433,15 @@ def test_node_does_not_act_as_the_user_in_the_certificate_of_etcd(build, credent
         without_user = settings | {"etcd-user": None, "etcd-password-file": None}
         result = build.run_pinkv("init", *format_flags(without_user), check=False)
         assert "user name is empty" in result.stderr
-        result = check_node_settings(build, without_user | {"shards": None})
-        assert "user name is empty" in result.stderr
+        wrong_password = settings | {"etcd-password-file": credentials.directory / "password"}
+        for refused, cause in (
+            (without_user, "user name is empty"),
+            (wrong_password, "authentication failed"),
+        ):
+            result = check_node_settings(build, refused | {"shards": None})
+            assert result.returncode == 2
+            assert cause in result.stderr
+        assert check_node_settings(build, settings | {"shards": None}).stderr == ""
         build.run_pinkv("init", *format_flags(settings))
 
 

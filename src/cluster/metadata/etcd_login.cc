@@ -68,6 +68,24 @@ void EtcdLogin::DiscardToken(const std::string& token) {
   if (state_.token == token) state_.token.reset();
 }
 
+Task<Status> EtcdLogin::CheckCredentials() {
+  Status status = MakeError(ErrorCode::kUnavailable, "etcd has no endpoint");
+  for (const Endpoint& endpoint : std::vector(endpoints_)) {
+    Result<std::string> token;
+    if (!credentials_.user.empty()) token = co_await LogInAtMember(endpoint);
+    Result<std::string> body = token;
+    if (token) body = co_await ReadPrefixKey(endpoint, *token);
+    if (body) co_return {};
+    status = std::unexpected(MakeEtcdError(endpoint, body.error()));
+    if (IsTokenRejected(body.error())) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "--etcd-user and its password must name a user who may access {}: {}",
+                          kMetadataPrefix, status.error());
+    }
+  }
+  co_return status;
+}
+
 std::optional<Result<std::string>> EtcdLogin::PollLogin() {
   const std::lock_guard lock(state_.mutex);
   if (state_.token) return *state_.token;
@@ -146,15 +164,18 @@ Task<> EtcdLogin::RefreshToken(std::string token) {
     co_await runtime_.Sleep(kRefreshInterval);
     const std::vector<Endpoint> endpoints = endpoints_;
     const auto use_token = [&](size_t index) -> Task<Status> {
-      const auto body =
-          co_await CallMember(endpoints[index], "/v3/kv/range", EncodeGetRequest(kMetadataPrefix),
-                              token, timeouts_.request);
+      const auto body = co_await ReadPrefixKey(endpoints[index], token);
       if (!body && IsTokenRejected(body.error())) DiscardToken(token);
       co_return {};
     };
     (void)co_await RunConcurrently(runtime_, endpoints.size(), endpoints.size(), use_token);
   }
   (void)PollLogin();
+}
+
+Task<Result<std::string>> EtcdLogin::ReadPrefixKey(Endpoint endpoint, std::string token) {
+  return CallMember(std::move(endpoint), "/v3/kv/range", EncodeGetRequest(kMetadataPrefix),
+                    std::move(token), timeouts_.request);
 }
 
 Task<Result<std::string>> EtcdLogin::CallMember(Endpoint endpoint, std::string_view path,

@@ -62,6 +62,9 @@ class EtcdLogin {
   std::optional<std::string> FindToken() const;
   // Has no effect if `token` has been replaced.
   void DiscardToken(const std::string& token);
+  // Logs in and reads a key. Fails with kInvalidArgument if a member rejects the credentials, and
+  // with another code if none answers.
+  Task<Status> CheckCredentials();
 
  private:
   // Starts a login if one is due. Returns nullopt if the caller should wait.
@@ -72,6 +75,8 @@ class EtcdLogin {
   Task<Result<std::string>> LogInAtMember(Endpoint endpoint);
   // Uses `token` regularly on every member, and replaces it once one rejects it.
   Task<> RefreshToken(std::string token);
+  // The cheapest request that needs the permissions of a node.
+  Task<Result<std::string>> ReadPrefixKey(Endpoint endpoint, std::string token);
   // Sends one request on a new connection, and returns the body of the response.
   Task<Result<std::string>> CallMember(Endpoint endpoint, std::string_view path,
                                        std::string request, std::string token, Duration timeout);

@@ -21,9 +21,13 @@ struct NodeArguments {
 // An etcd that does not answer is no fault of the settings, and must not fail a reload.
 Task<Status> CheckEtcdPermission(Runtime& runtime, const NodeConfiguration& configuration) {
   if (!configuration.security.HasEtcdIdentity()) co_return {};
-  EtcdClient etcd(runtime, configuration.etcd_endpoints, {}, configuration.etcd_credentials);
-  const Status status =
-      co_await WithTimeout(runtime, kEtcdCheckTimeout, CheckEtcdStatusPermission(etcd));
+  const EtcdTimeouts timeouts;
+  EtcdLogin login(runtime, configuration.etcd_endpoints, timeouts, configuration.etcd_credentials);
+  EtcdClient etcd(runtime, configuration.etcd_endpoints, timeouts, configuration.etcd_credentials);
+  Status status = co_await WithTimeout(runtime, kEtcdCheckTimeout, login.CheckCredentials());
+  if (status) {
+    status = co_await WithTimeout(runtime, kEtcdCheckTimeout, CheckEtcdStatusPermission(etcd));
+  }
   if (status || status.error().code == ErrorCode::kInvalidArgument) co_return status;
   PrintText(stderr, "pinkv: warning: cannot check the permissions in etcd: {}\n", status.error());
   co_return {};
