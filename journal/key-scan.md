@@ -129,14 +129,21 @@ converts a cursor to a double, and Spring Data Redis, Redisson and phpredis have
 | Option | Verdict |
 | --- | --- |
 | `Store::ownership_version()` | It counts from the opening of one copy, so a cursor would fail at every restart and failover |
-| A logged counter, modulo 127 | Exact for up to 126 changes, but a new stored field for one command |
+| A logged counter, modulo 127 | Exact for only 126 changes |
 | A hash in the 7 free bits | Misses one change in 127 |
-| **A hash in 15 bits, and pages that end at multiples of 256** | Chosen. Misses one change in 32,512. A page grows by one key for every 16 million keys of its last slot. |
+| A hash in 15 bits, and pages that end at multiples of 256 | Built first. Misses one change in 32,512. A page grows by one key for every 16 million keys of its last slot. |
+| **A logged counter in those 15 bits** | Chosen. Exact for up to 32,511 changes during one scan. |
 | Starting the shard again instead of failing | Finds arrivals, but not a slot that left |
 
-The hash covers the owned slots with their generations, so a slot that leaves and returns changes it.
-Imports, finished handoffs and flushes do not. Different shards own different slots, so a cursor that a
-client sends to the wrong shard now fails too; it used to skip keys.
+The hash avoided a stored field, but its miss is a silent wrong answer, and a search finds a slot range
+with such a migration at once. No function of the slots and generations can count instead, because a slot
+takes its generation along when it leaves. So `OwnershipLog::Append` logs the counter with each change of
+the owned slots. Imports, finished handoffs and flushes leave it alone.
+
+The counter starts at the hash. A copy may issue versioned cursors before its primary has seen format
+level 5, and the hash still covers a change in between. The first counted change cannot collide with the
+cursors from before it. Shards also start at different values, so a cursor that a client sends to the wrong
+shard almost always fails; it used to skip keys.
 
 Version 0.4 reads a new cursor as a slot beyond the last, and would end the scan early. So cursors get a
 version only at format level 5, and values below 2^46 remain plain positions.
@@ -149,4 +156,5 @@ must not get it: redis-py would drop all its connections and resend the same cur
 **What remains.** A slot that moves from an unscanned shard to a finished one changes no running scan.
 Only the client sees both, as on Redis.
 
-**Test.** `test_scan_fails_if_a_slot_migrates_between_its_pages`, `ScanCursorTest`.
+**Test.** `test_scan_fails_if_a_slot_migrates_between_its_pages`, `ScanCursorTest`, and
+`ScanCursorScenario.ScanFailsAfterAMigrationWhoseSlotsHaveTheSameHash`.

@@ -1,8 +1,10 @@
 #include "cluster/migration/migration_state.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/serialization.h"
 #include "base/trimmed_encoding.h"
 #include "cluster/migration/generation.h"
@@ -42,6 +44,21 @@ uint64_t ComputeHandoffGeneration(const MigrationState& state, const SlotSet& sl
 }  // namespace
 
 void MigrationState::EncodeTo(std::string& output) const { EncodeTrimmed<3>(output, *this); }
+
+uint64_t MigrationState::GetOwnershipVersion(const SlotSet& owned_slots) const {
+  if (ownership_version) return *ownership_version;
+  std::map<uint64_t, SlotSet> slots_by_generation = {{0, owned_slots}};
+  for (const SlotClaim& claim : generations) {
+    const SlotSet slots = claim.slots & owned_slots;
+    if (slots.empty()) continue;
+    slots_by_generation[claim.generation] = slots_by_generation[claim.generation] | slots;
+  }
+  uint64_t hash = 0;
+  for (const auto& [generation, slots] : slots_by_generation) {
+    hash = ComputeChecksum(fmt::format("{}:{}", generation, slots.ToString()), hash);
+  }
+  return static_cast<uint32_t>(hash);  // The increments never wrap around.
+}
 
 Result<bool> MigrationState::IsChangeLogged(uint64_t change_id,
                                             uint64_t preceding_change_count) const {

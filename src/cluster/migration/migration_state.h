@@ -36,10 +36,14 @@ struct MigrationState {
   std::vector<SlotClaim> generations;
   std::optional<IncomingSlots> incoming;
   std::vector<Handoff> handoffs;
-  std::optional<LoggedChanges> changes{};  // Absent in the manifests of releases before 0.4.
+  std::optional<LoggedChanges> changes{};       // Absent in the manifests of releases before 0.4.
+  std::optional<uint64_t> ownership_version{};  // Requires format level 5.
 
   void EncodeTo(std::string& output) const;
 
+  // The same on every copy. From format level 5 on, each change of `owned_slots` adds 1. Before the
+  // first such change it is a hash of the slots and their generations.
+  uint64_t GetOwnershipVersion(const SlotSet& owned_slots) const;
   uint64_t CountChanges() const { return changes ? changes->count : 0; }
   // `preceding_change_count` was CountChanges() when `change_id` was drawn. Fails with
   // kLimitExceeded if the id may have been evicted since.

@@ -1,5 +1,7 @@
 #include "cluster/migration/ownership_log.h"
 
+#include "base/serialization.h"
+
 namespace pinkv {
 
 OwnershipLog::OwnershipLog(CopyContext& context, Replicator& replicator, Ownership committed)
@@ -16,7 +18,15 @@ Status OwnershipLog::CheckPrimary() const {
 
 Status OwnershipLog::Append(absl::FunctionRef<ShardChange(Ownership&)> transition) {
   RETURN_IF_ERROR(CheckPrimary());
-  context_.store.AppendShardChange(transition(pending_));
+  const uint64_t previous_version = pending_.state.GetOwnershipVersion(pending_.owned_slots);
+  ShardChange change = transition(pending_);
+  // An earlier primary may have seen the level rise before this one.
+  if (change.owned_slots &&
+      (pending_.state.ownership_version || context_.cluster.view()->IsFormatLevel5Enabled())) {
+    pending_.state.ownership_version = previous_version + 1;
+    change.migration_state = Encode(pending_.state);
+  }
+  context_.store.AppendShardChange(std::move(change));
   ++append_count_;
   return {};
 }

@@ -22,7 +22,8 @@ class OwnershipLog {
 
   // Fails with kUnavailable unless the copy serves as primary of this epoch.
   Status CheckPrimary() const;
-  // Applies `transition` to pending() and appends its change.
+  // Applies `transition` to pending() and appends its change, with the next ownership version if
+  // the owned slots change.
   Status Append(absl::FunctionRef<ShardChange(Ownership&)> transition);
   uint64_t append_count() const { return append_count_; }
   // Waits until everything appended so far is committed and a voter has confirmed the epoch.

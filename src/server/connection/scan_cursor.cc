@@ -1,9 +1,6 @@
 #include "server/connection/scan_cursor.h"
 
-#include <map>
-
 #include "base/check.h"
-#include "base/checksum.h"
 #include "server/commands/errors.h"
 #include "storage/store/scan_position.h"
 
@@ -21,17 +18,8 @@ constexpr uint64_t kSlotVersionLimit = kCursorLimit / kEncodedPositionLimit;
 }  // namespace
 
 uint64_t ComputeSlotVersion(const SlotSet& owned_slots, const MigrationState& state) {
-  std::map<uint64_t, SlotSet> slots_by_generation = {{0, owned_slots}};
-  for (const SlotClaim& claim : state.generations) {
-    const SlotSet slots = claim.slots & owned_slots;
-    if (slots.empty()) continue;
-    slots_by_generation[claim.generation] = slots_by_generation[claim.generation] | slots;
-  }
-  uint64_t hash = 0;
-  for (const auto& [generation, slots] : slots_by_generation) {
-    hash = ComputeChecksum(fmt::format("{}:{}", generation, slots.ToString()), hash);
-  }
-  return kMinSlotVersion + hash % (kSlotVersionLimit - kMinSlotVersion);
+  return kMinSlotVersion +
+         state.GetOwnershipVersion(owned_slots) % (kSlotVersionLimit - kMinSlotVersion);
 }
 
 uint64_t EncodeScanCursor(const ScanCursor& cursor) {

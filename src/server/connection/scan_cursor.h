@@ -18,8 +18,7 @@ struct ScanCursor {
   bool operator==(const ScanCursor&) const = default;
 };
 
-// A hash of the owned slots and their generations, so it is the same on every copy of the shard. It
-// also changes when a slot leaves and returns. Two states collide with a probability of 1/32,512.
+// The shard's ownership version, reduced to the size of a cursor. It repeats after 32,512 changes.
 uint64_t ComputeSlotVersion(const SlotSet& owned_slots, const MigrationState& state);
 
 // Position 0, the end of a scan, is encoded as 0.
