@@ -306,6 +306,28 @@ Result<RecoveryPlan> PlanLosslessRecovery(const ClusterView& view, const ShardRe
       .step = std::move(step)};
 }
 
+// Version 0.4 serves lost data as absent: in its salvage of the survivor, and as any later primary
+// of a shard that has missed a migration. Every running node may get a copy of the shard.
+Status CheckNodesCanMarkLosses(const ClusterView& view, ShardId shard, const NodeReports& reports,
+                               const Candidate& survivor, OtherClosedCopies other_copies) {
+  const SlotSet missed_slots =
+      FindMissedSlots(view, shard, survivor.held_slots.value_or(SlotSet()));
+  const bool has_salvage_loss = survivor.is_damaged || other_copies != OtherClosedCopies::kNone;
+  std::vector<std::string> old_nodes;
+  for (const auto& [name, report] : reports) {
+    const NodeRecord& node = view.nodes.at(name).record;
+    const bool is_needed = name == survivor.node
+                               ? has_salvage_loss || !missed_slots.empty()
+                               : report && !node.is_retired && !missed_slots.empty();
+    if (is_needed && node.format_level < kVersion05FormatLevel) old_nodes.push_back(name);
+  }
+  if (old_nodes.empty()) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "nothing was changed: shard {} would restart from its {}, which may lack keys, "
+                   "and version 0.4 would serve those as absent. First upgrade {}",
+                   shard, DescribeCandidate(survivor), fmt::join(old_nodes, ", "));
+}
+
 Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
                                         const NodeReports& reports,
                                         const ShardRecoveryRequest& request) {
@@ -338,8 +360,9 @@ Task<Result<RecoveryPlan>> PlanRecovery(NodeLoop& loop, const ClusterView& view,
   }
   const SlotSet endangered_slots =
       FindEndangeredSlots(view, shard.id, survivor.held_slots, ListServingShards(reports));
-  // Under a new id the node salvages the copy, and retains the original.
   const OtherClosedCopies other_copies = ClassifyOtherClosedCopies(candidates);
+  CO_RETURN_IF_ERROR(CheckNodesCanMarkLosses(view, shard.id, reports, survivor, other_copies));
+  // Under a new id the node salvages the copy, and retains the original.
   const bool is_salvaged =
       survivor.is_damaged || !endangered_slots.empty() || other_copies == OtherClosedCopies::kLater;
   const CopyId id = is_salvaged ? CopyId{loop.runtime.GetRandom() | 1} : survivor.id;

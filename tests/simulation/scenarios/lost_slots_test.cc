@@ -2,6 +2,7 @@
 // to its shard, until it is restored, flushed or accepted.
 #include <gmock/gmock.h>
 
+#include "node/admin/admin_client.h"
 #include "simulation/scenarios/damage_scenario.h"
 #include "simulation/workload/backup_workload.h"
 #include "tools/backup/backup.h"
@@ -237,9 +238,29 @@ TEST(LostSlotScenario, BackupKeepsTheLossAndAnEarlierBackupEndsIt) {
   EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
 }
 
+// Returns the error with which it ends.
+std::string RequestDryRun(Scenario& scenario, ShardId shard) {
+  SimulatedMachine& client = scenario.client_machine();
+  return scenario.simulation()
+      .RunTask(client, CallAdminCommand(client, scenario.nodes().front().GetSeedEndpoint(),
+                                        {"recover-shard", std::to_string(shard.value)}, 30s))
+      .error()
+      .message;
+}
+
 TEST(LostSlotScenario, SlotHasNoOwnerUntilEveryNodeCanMarkItAsLost) {
   LostSlotScenario scenario("lost slot, older node", kVersion04FormatLevel);
   scenario.DestroyImport();
+  SimulatedNode& old_node = scenario.FindSpareNode();
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node == &old_node) continue;
+    scenario.UpgradeNode(node);
+    scenario.RunFor(20s);
+  }
+  // It could get a copy, become the primary, and serve the slot empty.
+  EXPECT_THAT(RequestDryRun(scenario, scenario.target_shard()),
+              HasSubstr("First upgrade " + old_node.name()));
+  old_node.Crash();
   scenario.RecoverTarget();
   ASSERT_FALSE(scenario.GetView().IsFormatLevel5Enabled());
   EXPECT_THAT(scenario.CallPrimary({"INCR", scenario.key}), HasSubstr("TRYAGAIN"));
@@ -247,10 +268,9 @@ TEST(LostSlotScenario, SlotHasNoOwnerUntilEveryNodeCanMarkItAsLost) {
   EXPECT_EQ(scenario.CallPrimary({"INCRBY", scenario.other_key, "0"}), "7");
   EXPECT_THAT(scenario.RunAdminCommand({"status"}), HasSubstr("have no owner until every node"));
 
-  for (SimulatedNode& node : scenario.nodes()) {
-    scenario.UpgradeNode(node);
-    scenario.RunFor(20s);
-  }
+  old_node.set_format_level(kFormatLevel);
+  old_node.Start();
+  scenario.RunFor(20s);
   scenario.ExpectLoss();
 }
 
@@ -271,6 +291,10 @@ TEST(LostSlotScenario, SalvagedCopyWithLostSlotsWaitsForTheUpgrade) {
   DamageText(survivor, ".log", "first logged");
   for (SimulatedNode& node : scenario.nodes()) node.Start();
   scenario.RunFor(5s);
+  // Its salvage would drop the losses.
+  EXPECT_THAT(RequestDryRun(scenario, kShard), HasSubstr("First upgrade " + survivor.name()));
+  scenario.UpgradeNode(survivor);
+  scenario.RunFor(20s);
   scenario.AcceptDataLoss();
   scenario.RunFor(20s);
   EXPECT_EQ(survivor.FindCopy(kShard), nullptr);
