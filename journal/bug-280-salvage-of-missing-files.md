@@ -66,7 +66,7 @@ the same records. A value index in such a chunk counts only with the tag or the 
 file of version 0.3 can make its slot lost.
 
 **What stays.** Damage in the *last* batches of every input cannot be told from a torn write. The result is then the shard's true
-state at an earlier address, which the command prints.
+state at an earlier address, which the command prints. Any other lost end is a loss (bug 340).
 
 **Test.** `SalvageScenario.EveryKeyIsCurrentOrAnErrorAfterRandomDamage`, `LostWriteTest.SalvageWritesNoOutdatedDataFromBesideOtherDamage`,
 `test_salvage_merges_damaged_copies_into_a_backup` and `test_salvage_of_released_copies_with_missing_files`.

@@ -88,6 +88,44 @@ def test_salvage_merges_damaged_copies_into_a_backup(start_cluster, tmp_path):
     assert "stop its node" in cluster.build.run_pinkv(*command, live_directory, check=False).stderr
 
 
+@pytest.mark.parametrize("damage", ["missing_segment", "truncated_segment", "damaged_writes"])
+def test_salvage_reports_a_lost_end_of_the_log(start_cluster, tmp_path, damage):
+    cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
+    client = cluster.create_client()
+    client.execute_command("SET", "counter", "earlier")
+    for index in range(12):
+        client.execute_command("SET", f"filler:{index}", bytes(100_000))
+    client.execute_command("SET", "counter", "current")
+    client.execute_command("SET", "spans_blocks", b"beginning" + bytes(10_000))
+    primary = cluster.get_primary(0)["node"]
+    for name in cluster.node_names:
+        cluster.pause_node(name)
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    [directory] = (cluster.directory / primary).glob("shard-0-*")
+    cluster.build.run_pinkv("salvage", "--output-dir", tmp_path / "intact", directory)
+
+    [path] = (path for path in directory.glob("*.log") if b"current" in path.read_bytes())
+    content = path.read_bytes()
+    if damage == "missing_segment":
+        path.unlink()
+    elif damage == "truncated_segment":
+        path.write_bytes(content[: content.index(b"current") // 4096 * 4096])
+    else:
+        path.write_bytes(content.replace(b"current", b"damaged").replace(b"beginning", b"_" * 9))
+    command = ("salvage", "--output-dir", tmp_path / "salvaged", directory)
+    result = cluster.build.run_pinkv(*command, check=False)
+    assert result.returncode == 1
+    assert "loss: the writes after log address" in result.stdout
+
+    target = start_cluster(shard_count=1)
+    target.run_admin_command("restore", "--input-dir", tmp_path / "salvaged")
+    with pytest.raises(ReplyError, match="data loss"):
+        target.create_client().execute_command("GET", "counter")
+    target.run_admin_command("accept-loss", "--slots", "0-16383")
+    assert target.create_client().execute_command("GET", "counter") == b"earlier"
+
+
 def test_shard_is_recovered_from_a_damaged_copy(start_cluster):
     cluster = start_cluster(shard_count=1, checkpoint_interval="1h")
     directories = write_data_and_kill_nodes(cluster)

@@ -1,6 +1,7 @@
 #include "storage/log/log_segment.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "base/check.h"
@@ -278,19 +279,29 @@ Task<Status> LogSegment::Read(LogAddress address, size_t size, char* output) {
   co_return Status{};
 }
 
-Status LogSegment::AppendIntactPayloads(std::string_view content, std::string& output) const {
-  Status status;
-  std::optional<uint64_t> invalid_index;
+LogSegment::IntactBlocks LogSegment::AppendIntactPayloads(std::string_view content,
+                                                          std::string& output) const {
+  IntactBlocks result;
+  std::map<uint64_t, size_t> output_sizes;  // By the index of each invalid block.
   for (uint64_t index = 0; index < content.size() / kBlockSize; ++index) {
     const auto block = ParseBlock(content.data() + index * kBlockSize, seed_, index);
     if (!block) {
-      invalid_index = invalid_index.value_or(index);
-    } else if (index > 0 && (index < GetSealIndex() || block->payload != kSealPayload)) {
+      output_sizes.emplace_hint(output_sizes.end(), index, output.size());
+      continue;
+    }
+    result.end_offset = (index + 1) * kBlockSize;
+    if (index > 0 && (index < GetSealIndex() || block->payload != kSealPayload)) {
       output.append(block->payload);
-      if (invalid_index) status = MakeDamageError(*invalid_index);
+      if (!output_sizes.empty()) result.status = MakeDamageError(output_sizes.begin()->first);
+    }
+    if (index == GetSealIndex()) {
+      result.is_sealed = true;
+    } else if (const auto next = output_sizes.lower_bound(block->write_begin_index);
+               next != output_sizes.begin()) {
+      result.gap_offset = std::prev(next)->second;
     }
   }
-  return status;
+  return result;
 }
 
 Task<Status> LogSegment::CheckTornWrite(uint64_t invalid_index, uint64_t end_index) const {

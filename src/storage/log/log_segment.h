@@ -69,9 +69,17 @@ class LogSegment {
   Task<Status> Verify(FileRegistry& files) const;
   // Copies verified content to `output`. After Append or Scan this takes one disk read.
   Task<Status> Read(LogAddress address, size_t size, char* output);
+
+  struct IntactBlocks {
+    Status status;            // An error if a block before an intact one is damaged.
+    uint64_t end_offset = 0;  // Of the last intact block in the file. 0 if there is none.
+    bool is_sealed = false;   // Also true for a file that is truncated within its content.
+    // Where in the output the last damaged block belongs that a later write proves to be durable.
+    std::optional<size_t> gap_offset;
+  };
   // For a salvage: appends the payload of each intact data block in `content`, which is the whole
-  // file. Fails, after doing so, if a block before an intact one is damaged.
-  Status AppendIntactPayloads(std::string_view content, std::string& output) const;
+  // file.
+  IntactBlocks AppendIntactPayloads(std::string_view content, std::string& output) const;
 
  private:
   static constexpr LogAddress kUnknownEnd{UINT64_MAX};

@@ -23,14 +23,17 @@ void UpdateMetadata(CheckpointMetadata& metadata, const Batch& batch, const Shar
 
 Task<Status> MergedLog::Load(std::span<const SourceCopy> sources, SalvageReport& report) {
   const LogPosition& cut = sources.front().cut();
+  std::optional<LogPosition> last_unreadable_tail;  // The position after which it begins.
   for (const SourceCopy& source : sources) {
     const LogAddress from = source.has_checkpoint() ? source.cut().address : cut.address;
-    co_await VisitIntactBatches(
-        source, from,
-        [&](const Batch& batch, std::string_view encoded) {
-          batches_.try_emplace(batch.end, encoded);
-        },
-        report);
+    LogPosition end = source.cut();
+    const auto add_batch = [&](const Batch& batch, std::string_view encoded) {
+      batches_.try_emplace(batch.end, encoded);
+      end = std::max(end, batch.end);
+    };
+    if (co_await VisitIntactBatches(source, from, add_batch, report)) {
+      last_unreadable_tail = std::max(last_unreadable_tail.value_or(end), end);
+    }
   }
   metadata_ = sources.front().manifest.metadata;
   contiguous_from_ = cut.address;
@@ -51,6 +54,11 @@ Task<Status> MergedLog::Load(std::span<const SourceCopy> sources, SalvageReport&
     }
     CO_RETURN_IF_ERROR(AddBatch(batch, is_after_cut));
     co_await sources.front().registry->runtime().Yield();
+  }
+  if (const LogPosition& end = metadata_.cut.position; last_unreadable_tail >= end) {
+    report.losses.push_back(fmt::format(
+        "the writes after log address {} are lost; their keys are unknown", end.address));
+    has_lost_tail_ = true;
   }
   co_return {};
 }

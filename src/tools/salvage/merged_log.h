@@ -28,11 +28,13 @@ struct SlotHistory {
 class MergedLog {
  public:
   // `sources` are ordered from the newest checkpoint to the oldest, and the first one has one.
-  // Reports the gaps after that checkpoint as losses.
+  // Reports the gaps after that checkpoint as losses, and an end that no source can read.
   Task<Status> Load(std::span<const SourceCopy> sources, SalvageReport& report);
 
   // The newest checkpoint's metadata, updated to the end of the log.
   const CheckpointMetadata& metadata() const { return metadata_; }
+  // True if a source had, or may have had, writes after the end. They may have changed any key.
+  bool has_lost_tail() const { return has_lost_tail_; }
   // Requires source.has_checkpoint().
   SlotHistory GetHistory(const SourceCopy& source, SlotId slot) const;
 
@@ -54,6 +56,7 @@ class MergedLog {
   LogAddress contiguous_from_;
   std::set<uint64_t> boundary_checksums_;
   LogAddress last_gap_end_;  // Of the gaps after that cut.
+  bool has_lost_tail_ = false;
 };
 
 }  // namespace pinkv::salvage

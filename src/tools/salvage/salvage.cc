@@ -123,6 +123,7 @@ class SalvageRun {
       report_.losses.push_back(fmt::format("the shard had already lost keys of slots {}",
                                            report_.lost_slots.ToString()));
     }
+    if (log_.has_lost_tail()) report_.lost_slots = report_.slots;
     return {};
   }
 

@@ -100,8 +100,8 @@ Task<> OpenSourceFiles(SourceCopy& source, SalvageReport& report) {
   }
 }
 
-Task<> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisitor visit,
-                          SalvageReport& report) {
+Task<bool> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisitor visit,
+                              SalvageReport& report) {
   const uint64_t log_id = source.manifest.manifest.log_id;
   const std::vector<FileRef> files = source.registry->List(FileKind::kLogSegment);
   size_t first_index = files.size();
@@ -112,19 +112,36 @@ Task<> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisito
     skipped_bytes = (*segment)->header().first_boundary - (*segment)->begin();
     break;
   }
+  std::string bytes;
+  std::optional<size_t> gap_offset;  // In `bytes`, until a batch follows it.
+  std::optional<LogAddress> end;
   const BatchVisitor visit_later = [&](const Batch& batch, std::string_view encoded) {
+    if (gap_offset && encoded.data() >= bytes.data() + *gap_offset) gap_offset.reset();
+    end = batch.end.address;
     if (batch.address >= from) visit(batch, encoded);
   };
-  std::string bytes;
+  const auto discard_bytes = [&](size_t count) {
+    bytes.erase(0, count);
+    if (gap_offset) *gap_offset -= std::min(*gap_offset, count);
+  };
+  bool may_continue = false;  // After the last intact block.
   for (const FileRef& file : std::span(files).subspan(first_index)) {
     const LogSegment segment(file, log_id, {});
-    const Status status = segment.AppendIntactPayloads(
-        co_await ReadAvailableBytes(*file, 0, file->file().size(), report), bytes);
-    if (!status) report.AddReadError(status.error());
+    const uint64_t size = file->file().size();
+    const LogSegment::IntactBlocks blocks =
+        segment.AppendIntactPayloads(co_await ReadAvailableBytes(*file, 0, size, report), bytes);
+    if (!blocks.status) report.AddReadError(blocks.status.error());
+    if (blocks.gap_offset) gap_offset = blocks.gap_offset;
+    if (blocks.is_sealed) {
+      may_continue = true;
+    } else if (blocks.end_offset > 0) {
+      may_continue = !co_await file->file().Read(blocks.end_offset, kBlockSize);
+    }
     // A damaged block may have held some of the bytes before the boundary.
-    if (const uint64_t count = std::exchange(skipped_bytes, 0); status) bytes.erase(0, count);
-    bytes.erase(0, ExtractBatches(bytes, /*is_final=*/file == files.back(), visit_later));
+    if (const uint64_t count = std::exchange(skipped_bytes, 0); blocks.status) discard_bytes(count);
+    discard_bytes(ExtractBatches(bytes, /*is_final=*/file == files.back(), visit_later));
   }
+  co_return gap_offset || may_continue || (source.has_checkpoint() && end && *end < from);
 }
 
 Task<std::string> ReadAvailableBytes(const DataFile& file, uint64_t offset, uint64_t size,

@@ -44,10 +44,12 @@ Task<Result<SourceCopy>> OpenSourceCopy(Runtime& runtime, BackgroundScheduler& s
 Task<> OpenSourceFiles(SourceCopy& source, SalvageReport& report);
 
 // Visits every batch of the log that begins at or after `from` and has a valid checksum, including
-// those after a damaged block and those of a truncated tail.
+// those after a damaged block and those of a truncated tail. Returns true if the files show that
+// the log continues after the last one, or if a read error hides its end. Wrong checksums in only
+// the last writes look like a torn write.
 using BatchVisitor = std::function<void(const Batch& batch, std::string_view encoded)>;
-Task<> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisitor visit,
-                          SalvageReport& report);
+Task<bool> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVisitor visit,
+                              SalvageReport& report);
 
 // Returns zeros in place of each block that cannot be read.
 Task<std::string> ReadAvailableBytes(const DataFile& file, uint64_t offset, uint64_t size,

@@ -349,6 +349,9 @@ TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
                                  HasSubstr("the writes at log addresses"),
                                  testing::MatchesRegex("key \"key7\" in slot .* is lost"),
                                  HasSubstr("the whole index of slots 0-16383")));
+  // The members of a key that the gap may have changed are read only for the guesses.
+  EXPECT_THAT(report.read_errors,
+              testing::UnorderedElementsAre(HasSubstr(".log"), HasSubstr(".values")));
   EXPECT_EQ(report.lost_slots, SlotSet::All());
   scenario.Recover("its copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"EXISTS", "first"}), HasSubstr(kLossError));
@@ -365,6 +368,28 @@ TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
             std::to_string(scenario.kKeyCount + 3));
   const int member_count = std::stoi(scenario.CallPrimary({"ZCARD", "scores"}));
   EXPECT_THAT(member_count, testing::AllOf(testing::Lt(3000), testing::Gt(2700)));
+}
+
+TEST(SalvageScenario, UnreadableEndOfTheLogIsALossUnlessAnotherCopyHasIt) {
+  for (const size_t copy_count : {1, 2}) {
+    SalvageScenario scenario(fmt::format("unreadable end, {} copies", copy_count));
+    SimulatedNode& node = scenario.nodes().front();
+    for (const std::string& path : ListFiles(node, ".log")) {
+      const size_t offset = node.disk().ReadFile(path).value().find("second logged value");
+      if (offset != std::string::npos) node.FailReads(path, offset);
+    }
+    const SalvageReport report = scenario.Salvage(copy_count);
+    // StateMonitor allows no log that ends before an applied address.
+    if (copy_count == 1) node.machine().SetTurnObserver([] {});
+    scenario.Recover("its copy on n0");
+    if (copy_count == 1) {
+      EXPECT_THAT(report.losses, ElementsAre(HasSubstr("the writes after log address")));
+      EXPECT_THAT(scenario.CallPrimary({"INCR", "last"}), HasSubstr(kLossError));
+    } else {
+      EXPECT_THAT(report.losses, IsEmpty());
+      scenario.ExpectLoggedChanges();
+    }
+  }
 }
 
 TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
