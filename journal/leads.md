@@ -20,6 +20,8 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | `verify` skips the intact members of a partly lost collection | True, but no wrong answer, by reading. Each skipped collection counts as lost, so the command prints `DATA LOSS` and fails. |
 | A salvage writes unreadable files, as `restore` did | Fixed with bug 2 |
 | A salvage revives deleted keys, or drops members, if an index is damaged | Bug 155, fixed; [salted files](salted-files.md) also have each index twice. Without any intact instance it still happens, and the salvage reports the loss. |
+| After `accept-loss`, the marker of a key whose last version is unknown answers EXISTS and TYPE from its last known one, and has no TTL | True and [documented](../docs/closed-copies.md). Reads of its value fail. Omitting such keys would make nearly all keys absent after a gap in the log. An exact answer needs an index flag that every command tests. |
+| During an upgrade, a node of 0.4 that was down returns and becomes the primary of a shard that has missed a migration | By reading: it serves those slots empty. See [bug 339](bug-339-old-primary-adopts-missed-slots.md). |
 | A salvage keeps the whole log in memory | True by reading, but no loss: it changes no input. Its peak memory was not measured. |
 | `copy-keys` ignores the other databases of its source | Bugs 144 and 175, fixed |
 | A machine with a wrong clock votes both as a node and as etcd | Bug 199, open if etcd has another address than the node |
@@ -94,7 +96,8 @@ Independent testers (models) reported these on code between 0.3.0 and 0.4.0. Non
 | An empty node takes the name of a paused one, which then exits | Shown twice by a tester (model), without a loss. The manual allows it. Not changed. |
 | Slow readers hold all client memory | Partly covered by bugs 71, 173 and 243. Very large unread replies [still can](../docs/commands.md). |
 | Idle MULTI blocks hold all client memory | Not examined |
-| Failed logins are neither logged nor limited | True and [documented](../docs/security.md). Not changed. |
+| Failed logins are neither logged nor limited | Bug 317, fixed |
+| A connection that proved a removed cluster secret stays open | True and [documented](../docs/security.md); the runbook restarts the nodes after a leak. A peer connection could keep its proof and verify it again after a reload. Not built: every log stream of a node would close at once in each routine rotation, and a leaked TLS key would still need the restart. |
 
 ## Documents
 

@@ -60,7 +60,8 @@ Failed logins were unlimited and unlogged (part of bug 317).
 
 The bucket alone would let one application with an outdated password block new connections of all others
 behind its address, which is the usual state during a careless rotation. So a failure that equals one of the
-address's last four is free; it tests no new password. Proofs of the cluster secret are logged but never delayed:
+address's last 64 is free; it tests no new password. With four, 30 clients that shared five outdated passwords
+and one address got every right login from there refused. Proofs of the cluster secret are logged but never delayed:
 the secret has 32 random bytes, and a delayed probe makes a healthy node look dead.
 
 AUTH may run inside EXEC, which holds locks and cannot wait. There a login that is not due is refused, or one

@@ -45,9 +45,9 @@ class LoginThrottle {
   struct AddressState {
     // When the address will have its whole burst again.
     MonotonicTime refill_time;
-    // A repeated failure is no new guess. So an application with an outdated password does not
-    // delay the other clients on its host.
-    std::array<uint64_t, 4> recent_failure_hashes{};
+    // A repeated failure is no new guess. So applications with outdated passwords do not delay the
+    // other clients behind their address.
+    std::array<uint64_t, 64> recent_failure_hashes{};
     uint64_t guess_count = 0;
     uint64_t failure_count = 0;
     MonotonicTime next_log_time = MonotonicTime::min();

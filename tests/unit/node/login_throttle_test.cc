@@ -44,6 +44,14 @@ TEST_F(LoginThrottleTest, OutdatedPasswordDelaysNobody) {
   EXPECT_EQ(LogIn("10.0.0.1"), 0s);
 }
 
+TEST_F(LoginThrottleTest, ManyOutdatedPasswordsBehindOneAddressDelayNobodyForLong) {
+  for (int index = 0; index < 3000; ++index) {
+    (void)Admit("10.0.0.1", 1 + index % 30);
+    now_ += 10ms;
+  }
+  EXPECT_EQ(LogIn("10.0.0.1"), 0s);
+}
+
 TEST_F(LoginThrottleTest, Ipv6AddressesShareTheLimitOfTheirPrefix) {
   UseBurst("2001:db8:0:1::1");
   EXPECT_EQ(LogIn("2001:db8:0:1:ffff::2"), kLoginFailureInterval);
