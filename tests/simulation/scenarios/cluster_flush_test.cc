@@ -22,6 +22,7 @@ class ClusterFlushRun : public Scenario {
   SimulatedMachine& flush_machine() { return flush_machine_; }
   void StartFlush() { scope_.Spawn(RunFlush()); }
   void InterruptFlush() { scope_.CancelAll(); }
+  const std::string& outcome() const { return outcome_; }
   void IncrementFor(Duration duration) {
     for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(50ms)) {
       if (CallPrimary({"INCR", counter_key_}) == "1") ++deletion_count_;
@@ -58,6 +59,13 @@ class ClusterFlushRun : public Scenario {
   int deletion_count_ = 0;
   TaskScope scope_{flush_machine_};
 };
+
+TEST(ClusterFlushScenario, FaultDelaysCoverTheWholeFlush) {
+  ClusterFlushRun scenario("no fault");
+  scenario.StartFlush();
+  scenario.RunFor(kMaxFaultDelay - kFaultDelayStep);
+  EXPECT_EQ(scenario.outcome(), "OK");
+}
 
 TEST(ClusterFlushScenario, DelayedRequestOrReplyCausesNoSecondFlush) {
   for (const bool delays_requests : {true, false}) {
