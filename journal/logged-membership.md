@@ -113,6 +113,9 @@ With three copies, most weakenings have no counterexample: any seal then reaches
 hold a write. They need a fourth that was promoted. Splitting each swap into a plan and its
 execution raised the states of the level 4 searches, the first from 1.7 to 4.2 million.
 
+The simulator passed seeds 1 to 1,000 and the fixed set with these rules. Four patches in
+`tests/mutations` each remove one rule, and fail an `EtcdRollbackScenario`.
+
 ## Cost
 
 A membership change takes one more commit, and pauses nothing. The epoch record grows from 46 bytes

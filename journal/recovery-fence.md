@@ -34,6 +34,8 @@ still during a pause can serve for the rest of its lease afterwards.
 - **Most nodes may be silent.** Then nothing can stop them, and the command refuses until the
   operator declares the primary's disk lost.
 - **Replica reads.** A primary without a lease commits nothing, but it still answered read indexes.
+- **The first lease.** A shard that lacked a member when the upgrade ended had never renewed one, and
+  stopped until the next check. A successful swap now renews it.
 - **Old acknowledgements.** After a pause, those in the socket buffers would renew the lease. It
   therefore runs from two checks earlier.
 

@@ -48,17 +48,17 @@ def restore_etcd(cluster):
     (cluster.directory / "backup").rename(cluster.directory / "etcd")
 
 
-def replace_node(cluster, name):
-    """Returns the new node once it has a complete copy."""
-    replacement = cluster.add_node()
-    cluster.build.run_pinkv(
-        "replace-node", name, replacement, "--seed", get_seed(cluster, replacement)
-    )
+def replace_nodes(cluster, names):
+    """Returns the new nodes once each has a complete copy."""
+    replacements = [cluster.add_node() for _ in names]
+    for name, replacement in zip(names, replacements, strict=True):
+        seed = get_seed(cluster, replacement)
+        cluster.build.run_pinkv("replace-node", name, replacement, "--seed", seed)
     wait_until(
-        lambda: "installed the checkpoint" in cluster.read_log(replacement),
-        f"{replacement} has synced",
+        lambda: all("installed the checkpoint" in cluster.read_log(name) for name in replacements),
+        "the new nodes have synced",
     )
-    return replacement
+    return replacements
 
 
 def start_node_that_may_exit(cluster, name):
@@ -75,7 +75,7 @@ def test_replicas_that_missed_their_replacement_serve_no_outdated_value(cluster,
             cluster.kill_node(name)
     back_up_etcd(cluster)
     with run_etcd_alone(cluster):
-        new_nodes = [replace_node(cluster, name) for name in replicas]
+        new_nodes = replace_nodes(cluster, replicas)
         assert try_command(cluster, [primary], "SET", "cart", "new") is None
         status = cluster.build.run_pinkv(
             "status", "--seed", get_seed(cluster, primary), check=False
@@ -102,7 +102,7 @@ def test_replica_that_logged_a_replacement_reports_the_rollback(cluster):
     cluster.kill_node(stopped)
     back_up_etcd(cluster)
     with run_etcd_alone(cluster):
-        replacement = replace_node(cluster, stopped)
+        [replacement] = replace_nodes(cluster, [stopped])
         cluster.wait_until_healthy()
         cluster.kill_node(later)
         assert wait_until(lambda: try_command(cluster, [primary], "SET", "cart", "new"), "a write")

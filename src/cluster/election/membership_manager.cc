@@ -105,7 +105,10 @@ Task<Status> MembershipManager::ChangeMembers() {
   Status status = uncertain_change_ ? Status{} : co_await PrepareChange(change);
   if (status) {
     context_.runtime.ReachProbe("membership.swapping");
+    const MonotonicTime request_time = context_.runtime.Now();
     status = co_await metadata_.Swap(change.next, revision);
+    // The first node count starts the lease, which nothing may have renewed before.
+    if (status) primary_.ExtendLease(request_time + kServingLeaseDuration);
     if (!status && status.error().code != ErrorCode::kConflict) uncertain_change_ = change;
   }
   if (status) {

@@ -238,13 +238,13 @@ void Primary::AdvanceCommit() {
       peer.durable_address = ack->durable_address;
   }
   if (!state_.is_activated || store_.failure()) return;
+  UpdateRemoteVoters();
+  UpdateFeedCandidates();
   state_.has_lease = HasLease();
   if (!state_.has_lease) {
     if (std::exchange(is_serving_, false)) role_changed_.NotifyAll();
     return;
   }
-  UpdateRemoteVoters();
-  UpdateFeedCandidates();
   const LogAddress committed =
       std::min(store_.log().durable_address(), state_.quorum.GetCommittableAddress());
   if (committed > store_.commit_address()) store_.Commit(committed);

@@ -1,6 +1,7 @@
 #include "node/admin/recovery_fencing.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -36,6 +37,7 @@ Task<Result<FenceReport>> FetchFenceReport(NodeLoop& loop, const NodeRecord& nod
 // Runs `visit(const NodeRecord&)`, which returns a Task<>, for the nodes of `view` concurrently.
 Task<> VisitNodes(NodeLoop& loop, const ClusterView& view, auto visit) {
   std::vector<const NodeRecord*> nodes;
+  nodes.reserve(view.nodes.size());
   for (const auto& [name, node] : view.nodes) nodes.push_back(&node.record);
   (void)co_await RunConcurrently(loop.runtime, nodes.size(), kMaxConcurrentRequests,
                                  [&](size_t index) -> Task<Status> {

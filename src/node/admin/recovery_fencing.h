@@ -1,6 +1,7 @@
 // The nodes' and the command's sides of cluster/membership/recovery_fence.h.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "node/admin/node_report.h"

@@ -17,10 +17,16 @@ using testing::HasSubstr;
 constexpr ShardId kShard{0};
 constexpr std::string_view kOk = R"("OK")";
 
+ClusterOptions MakeOptions(uint32_t node_count, uint32_t format_level) {
+  ClusterOptions options{.node_count = node_count, .shard_count = 1};
+  options.node.format_level = format_level;
+  return options;
+}
+
 class FenceScenario : public Scenario {
  public:
-  FenceScenario(std::string_view name, uint32_t node_count)
-      : Scenario(name, {.node_count = node_count, .shard_count = 1}),
+  FenceScenario(std::string_view name, uint32_t node_count, uint32_t format_level = kFormatLevel)
+      : Scenario(name, MakeOptions(node_count, format_level)),
         primary(&GetPrimaryNode(kShard)),
         endpoint_(GetShard(kShard).FindMember(GetShard(kShard).primary)->GetClientEndpoint()) {
     for (SimulatedNode& node : nodes()) {
@@ -158,6 +164,18 @@ TEST(RecoveryFenceScenario, ShardWithAMemberDownServesBesideEtcdAlone) {
   for (SimulatedNode* node : scenario.spares) node->LosePower();
   scenario.RunFor(1s);
   scenario.ExpectWritesFor(3min);
+}
+
+TEST(RecoveryFenceScenario, EndOfAnUpgradeInterruptsNoShardThatLacksAMember) {
+  FenceScenario scenario("first lease", 4, kVersion04FormatLevel);
+  scenario.replicas[0]->Crash();
+  scenario.RunFor(2 * kServingLeaseDuration);
+  ClusterRecord cluster = scenario.GetView().cluster.value();
+  cluster.min_format_level = kVersion05FormatLevel;
+  ASSERT_TRUE(
+      scenario.metadata().Commit({.writes = {{GetRecordKey(cluster), EncodeRecord(cluster)}}}));
+  scenario.ExpectWritesFor(3s);
+  EXPECT_GT(scenario.GetShard(kShard).node_count, 0);
 }
 
 TEST(RecoveryFenceScenario, PrimaryServesAgainOnceItsLeaseIsRenewed) {
