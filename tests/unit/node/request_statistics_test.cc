@@ -51,7 +51,7 @@ class RequestSamplingTest : public testing::Test {
 
 TEST_F(RequestSamplingTest, EstimatesABusyPortFromFewSamples) {
   constexpr int kRequestCount = 2'000'000;  // In 20 s.
-  std::minstd_rand random(1);               // NOLINT(bugprone-random-generator-seed)
+  std::minstd_rand random(1);
   int sample_count = 0;
   // The period of the requests is a power of two, like that of the sampling.
   for (int index = 0; index < kRequestCount; ++index, now_ += 10us) {

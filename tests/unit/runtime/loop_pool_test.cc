@@ -57,7 +57,7 @@ class LoopPoolTest : public testing::Test {
   // Moves random loops to random threads until the result is destroyed.
   std::jthread StartRandomMoves() {
     return std::jthread([this](const std::stop_token& stop) {
-      std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+      std::mt19937 random(1);
       while (!stop.stop_requested()) {
         pool_->RequestMove(random() % kLoopCount, random() % kThreadCount);
         std::this_thread::sleep_for(100us);

@@ -116,7 +116,7 @@ TEST(SecretFileTest, RefusesAnAmbiguousLineWithoutQuotingIt) {
 TEST(SecretFileTest, KeepsTheValuesOfRelease020OrRefusesTheFile) {
   const std::vector<std::string> fragments = {"abc",  "Z9", "#",  " ",      "\"",   "\n",
                                               "\r\n", "=",  "\t", "\ufeff", "\xff", {'\0'}};
-  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): the test is repeatable.
+  std::mt19937 random(1);
   size_t accepted_count = 0;
   for (int iteration = 0; iteration < 20'000; ++iteration) {
     std::string text;

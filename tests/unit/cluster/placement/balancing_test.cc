@@ -97,7 +97,6 @@ class BalancingTest : public testing::Test {
   }
 
   static std::vector<SlotLoad> GenerateLoads() {
-    // NOLINTNEXTLINE(bugprone-random-generator-seed): the test must be repeatable.
     std::mt19937 random(1);
     std::vector<SlotLoad> loads(kSlotCount);
     for (uint16_t slot = 0; slot < kSlotCount; ++slot)

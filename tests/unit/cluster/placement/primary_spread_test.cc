@@ -136,7 +136,6 @@ TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
 
 TEST_F(PrimarySpreadTest, NoiseInTheLoadsMovesNothing) {
   CreateShards({"abc", "edf", "cae", "bdf", "fab", "dce", "afe", "bdc"});
-  // NOLINTNEXTLINE(bugprone-random-generator-seed): the test must be repeatable.
   std::mt19937 random(1);
   for (int round = 0; round < 1000; ++round) {
     for (auto& [id, placement] : view_.placements) {
