@@ -34,6 +34,11 @@ host. If the link stays broken, the separation moves it back, the old copy remai
 and the repair may follow again after `repair-delay`. That costs transfers. The alternative was to
 leave the shard with two voters.
 
+An operator who adds a zone runs `rebalance` at once, and on real nodes that first rebalance failed.
+It planned its copy moves from the view before its one-second sample, during which separations had
+changed the placements. It now plans from the view after the sample. A separation in the few
+milliseconds before the operation is stored can still fail it, with "repeat the command".
+
 ## The commit rule
 
 | Option | Verdict (reasoned) |
@@ -83,4 +88,6 @@ and waits about 1 s once if the other zone fails silently.
 Half of the simulator's seeds had zones already, and checked nothing about them. Now a cluster has
 settled only when no exchange of a node adds a host or zone. An acknowledged write must be in log
 blocks in two zones if its shard's voters spanned two, except within 5 s of a fault. Both checks take
-the zones from the simulator's options.
+the zones from the simulator's options. With the mutations `commit-in-one-zone`, `keep-shared-zone`
+and `separate-containers` applied together, 11 of the seeds 1 to 150 failed the zone check, 1 the host
+check, and 8 did not settle.

@@ -147,7 +147,8 @@ Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop,
   if (!removed_shard) {
     const NodeReports reports =
         co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
-    operation.copy_moves = BalanceCopies(*view, ListUnreachableNodes(reports));
+    // A separation may have changed placements during the sample.
+    operation.copy_moves = BalanceCopies(*loop.cluster.view(), ListUnreachableNodes(reports));
   }
   std::map<std::optional<ShardId>, uint64_t> shard_bytes;
   for (const SlotLoad& load : loads) shard_bytes[view->FindSlotOwner(load.slot)] += load.bytes;

@@ -71,6 +71,29 @@ TEST(ZoneScenario, CopiesReturnToAThirdZoneByThemselves) {
   EXPECT_THAT(GetStatus(scenario)["conditions"], testing::IsEmpty());
 }
 
+TEST(ZoneScenario, RebalanceSucceedsAlthoughCopiesAreSeparatedDuringItsSample) {
+  Scenario scenario("rebalance beside separations",
+                    {.node_count = 6, .shard_count = 16, .zone_count = 3});
+  const auto has_finished = [](const auto& entry) { return entry.second.record.IsFinished(); };
+  for (const char* node : {"n2", "n5"}) {
+    scenario.RunAdminCommand({"drain-node", node});
+    scenario.WaitUntilSettled();
+  }
+  const auto etcd = scenario.metadata().CreateClient(scenario.client_machine());
+  auto [record, revision] = scenario.GetView().nodes.at("n2");
+  record.is_retired = false;
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(),
+                                            SwapRecord(*etcd, record, revision)));
+  scenario.RunUntilProbe("sync.downloading", [](auto&) {});
+  scenario.RunAdminCommand({"rebalance"});
+  scenario.WaitUntil("the operations have finished", [&] {
+    return std::ranges::all_of(scenario.GetView().operations, has_finished);
+  });
+  for (const auto& [id, operation] : scenario.GetView().operations) {
+    EXPECT_EQ(operation.record.state, OperationState::kSucceeded) << operation.record.detail;
+  }
+}
+
 TEST(ZoneScenario, ReplacementByANodeOfAnotherZoneKeepsThreeZones) {
   Scenario scenario("replacement across zones",
                     {.node_count = 6, .shard_count = 4, .zone_count = 3});
