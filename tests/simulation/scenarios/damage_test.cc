@@ -753,8 +753,9 @@ TEST(DataLossScenario, LostBlockOfASmallRunKeepsTheOtherMembers) {
         ASSERT_EQ(read(index), Quote(is_hash ? MakeItem(index) : std::to_string(index)));
       }
     };
-    // The first new run may be merged with a large one.
-    write(7, "-1");
+    // The first new run may be merged with a large one, or with the next. It has a member of the
+    // next one, so that the destroyed bytes cover all entries in either case.
+    write(1, "-3");
     scenario.Verify();
     scenario.RunFor(3s);
     for (const size_t index : {size_t{1}, size_t{2}, kItemCount}) write(index, "-1");
