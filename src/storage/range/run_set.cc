@@ -237,7 +237,10 @@ Task<Status> RunSet::WaitForRepairRequest(uint64_t merge_id) {
 Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
   MonotonicTime space_deadline = kNoDeadline;
   for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
-    if (IsMergeDeferred(merge_id)) co_await WaitWhileDeferred(merge_id);
+    if (IsMergeDeferred(merge_id)) {
+      co_await WaitWhileDeferred(merge_id);
+      space_deadline = kNoDeadline;  // That time was no wait for space.
+    }
     space_deadline = std::min(space_deadline, context_.runtime.Now() + kDiskSpaceTimeout);
     Result<RunPosition> next_cursor = co_await RunMergeStep(merge_id, cursor, space_deadline);
     if (next_cursor || context_.runtime.Now() >= space_deadline) space_deadline = kNoDeadline;
