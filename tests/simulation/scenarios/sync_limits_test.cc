@@ -252,7 +252,8 @@ TEST(SyncLimitsScenario, ConcurrentSyncsToATightDiskFinishOnceWritesEnd) {
 
 // Bug 257 is open for so tight a disk; tests/known_bugs runs this.
 TEST(SyncLimitsScenario, DISABLED_SyncsToATightDiskLeaveTwoSegments) {
-  for (int seed = 0; seed < 3; ++seed) {
+  // About half of the seeds show the bug.
+  for (int seed = 0; seed < 16; ++seed) {
     ConcurrentSyncs scenario(fmt::format("many syncs, seed {}", seed), /*shard_count=*/4,
                              4 * kDataBytes / 10 * 14);
     const uint64_t expected_bytes = 2 * scenario.options().node.segment_size_bytes;
