@@ -18,4 +18,5 @@ backups for an interval that can span 40 million members.
 **Test.** `RangeLossScenario.BackupNoticesAFurtherLossInTheSameInterval`.
 
 **Limit.** If one interval regains exactly as many members as it loses between two backups, within the
-same bounds, the second one succeeds.
+same bounds, the second one succeeded. [Bug 346](bug-346-equal-counts-hide-further-loss.md) added the
+comparison of the members.

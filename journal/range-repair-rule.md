@@ -114,8 +114,8 @@ only unsalted files and the markers of older checkpoints, which must still open.
   its chunk's checksum. The union of the copies still applies.
 - The audit reads each lost interval on every copy, at most 5% of the time.
 - A loss stays as wide as its block: scans and unknown names fail there.
-- The rewriter compares counts. If peers restore as many members as a read error hides in the same
-  interval, it drops those without the five minutes.
+- A read error inside a lost interval delays that repair by five minutes, even if the other copies
+  have every kept member ([bug 346](bug-346-equal-counts-hide-further-loss.md)).
 - A node of 0.4 supplies nothing inside a lost interval, so a loss cannot grow before level 5.
 
 ## Checks

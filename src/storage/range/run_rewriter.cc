@@ -249,12 +249,15 @@ Status RunRewriter::CloseIncompleteInterval(int64_t weight_before) {
                      "the copies have {} more members of collection {} in slot {} than its indexes",
                      -lost_count, interval.collection, interval.slot);
   }
-  if (incomplete->error && lost_count > incomplete->filler_count) {
+  // An unchanged count proves nothing: the other copies may supply as many members that this one
+  // had lost as its damage now hides.
+  if (incomplete->error) {
     if (!context_.repair->ConfirmLoss(options_.damaged_file, *incomplete->error)) {
       return MakeError(ErrorCode::kUnavailable, "no copy can read its data: {}",
                        *incomplete->error);
     }
-    if (incomplete->has_marker && !context_.is_format_level_5_enabled) {
+    if (incomplete->has_marker && lost_count > incomplete->filler_count &&
+        !context_.is_format_level_5_enabled) {
       return MakeError(ErrorCode::kUnavailable,
                        "a node of version 0.4 may have members of collection {} in slot {} that it "
                        "cannot supply; finish the upgrade",

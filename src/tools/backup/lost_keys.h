@@ -4,17 +4,27 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <string>
+#include <vector>
 
 #include "storage/keys/key_entry.h"
 #include "tools/backup/backup_manifest.h"
 
 namespace pinkv {
 
-// By slot and digest: the lost intervals of a large collection and their member counts, encoded;
-// empty for a lost value. An interval can lose further members within the same bounds.
-using LostKeys = std::map<SlotId, absl::flat_hash_map<KeyDigest, std::string>>;
+// What a large collection has in its lost intervals. Empty for a lost value.
+struct KeyLoss {
+  std::string intervals;  // Encoded, with their numbers of lost members.
+  // The sorted hashes of the keys that have an entry there. An interval can regain some members and
+  // lose as many others.
+  std::vector<uint64_t> member_hashes;
+  std::vector<uint64_t> removed_member_hashes;
+};
 
-// Reads the indexes of `slots`, and no value.
+// By slot and digest.
+using LostKeys = std::map<SlotId, absl::flat_hash_map<KeyDigest, KeyLoss>>;
+
+// Reads the indexes of `slots` and their lost intervals, and no value segment's records.
 Task<Result<LostKeys>> FindLostKeys(BackupPart& part, Checkpoint checkpoint, SlotSet slots);
 
 SlotSet GetSlots(const LostKeys& keys);

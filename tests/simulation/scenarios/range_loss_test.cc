@@ -197,9 +197,9 @@ class RangeLossScenario : public Scenario {
     return copy_nodes;
   }
 
-  Status RunBackup() {
+  Status RunBackup(std::string directory = "/backup") {
     BackupProgress progress;
-    return simulation().RunTask(client_machine(), CreateBackup(access_, "/backup", progress),
+    return simulation().RunTask(client_machine(), CreateBackup(access_, directory, progress),
                                 10min);
   }
   Status RunRestore() {
@@ -340,6 +340,57 @@ TEST(RangeLossScenario, BackupNoticesAFurtherLossInTheSameInterval) {
   ASSERT_FALSE(status);
   EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
   ASSERT_TRUE(scenario.RunRestore());
+  scenario.ExpectLostFields(lost);
+}
+
+TEST(RangeLossScenario, BackupNoticesAnotherLostMemberAmongAsMany) {
+  RangeLossScenario scenario("as many lost members", 2000);
+  ASSERT_TRUE(scenario.RunBackup());
+  const auto lose_only_field = [&](const std::string& field) {
+    scenario.WriteFields(0, 20);
+    scenario.TakeCheckpoints();
+    const std::vector<SimulatedNode*> nodes = scenario.ListCopyNodes();
+    for (SimulatedNode* node : nodes) {
+      const StoredEntry entry = scenario.ReadRuns(*node).front().at(field);
+      scenario.DestroyBytes(*node, scenario.GetPath(entry), entry.value_bytes);
+    }
+    for (SimulatedNode* node : nodes) node->Crash();
+    for (SimulatedNode* node : nodes) node->Start();
+    scenario.RunFor(5s);
+    scenario.RepairAllCopies();
+    scenario.ExpectLostFields({field});
+  };
+  const auto saved_model = scenario.model();
+  lose_only_field("7");
+  ASSERT_TRUE(scenario.RunBackup("/second"));
+  ASSERT_TRUE(scenario.ChangeField("100", /*is_removal=*/true));
+  ASSERT_TRUE(scenario.ChangeField("101", /*is_removal=*/false));
+  ASSERT_TRUE(scenario.RunBackup("/second"));
+
+  ASSERT_TRUE(scenario.RunRestore());
+  scenario.model() = saved_model;
+  lose_only_field("8");
+  const Status status = scenario.RunBackup("/second");
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
+}
+
+// The unreadable entries may include one that the other copies have lost.
+TEST(RangeLossScenario, ReadErrorInALostIntervalIsConfirmedAlthoughTheLostCountIsUnchanged) {
+  RangeLossScenario scenario("read error on one copy", 2000);
+  const Fields lost = scenario.LoseEntryOfASmallRun();
+  SimulatedNode& node = *scenario.ListCopyNodes().back();
+  const std::string path = scenario.LocateEntry(node, "1000").first;
+  node.Crash();
+  node.Start();
+  scenario.RunFor(5s);
+  node.disk().FailReads(path);
+  node.FindCopy(kShard)->store.context().repair->RequestScrub();
+  scenario.RunFor(1min);
+  EXPECT_TRUE(node.disk().Exists(path));
+  scenario.RunFor(5min);
+  EXPECT_FALSE(node.disk().Exists(path));
+  EXPECT_TRUE(node.disk().Exists(path + std::string(kKeptFileSuffix)));
   scenario.ExpectLostFields(lost);
 }
 
