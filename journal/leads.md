@@ -87,6 +87,13 @@ Independent testers (models) reported these on code between 0.3.0 and 0.4.0. Non
 | `pinkv local add-node` fails if a copy has taken the next block's seed port | Seen after `remove-shard` and `add-shard` within 2 s, also before the fix of bug 296. Not changed. |
 | A second `restore` from the same directory fails while the first runs | It locks the directory. Not changed. |
 
+## Hosts and zones
+
+| Lead | Verdict |
+| --- | --- |
+| In a cluster of containers on one machine, one that stays down across a reboot keeps the old boot id and counts as another host. So does one whose ids version 0.4 dropped while it was down. | Shown for the reboot. The seal rule waits for that node too. By reading, no repair then replaces it, because that would leave one host; `drain-node` does. A record of the previous boot id cannot tell a reboot from a move to another machine. Not changed. |
+| A copy that only its primary cannot reach is repaired into a used zone, and separated back, once per `repair-delay` | By reading; see [bug 314](bug-314-two-copies-in-one-zone.md). It costs transfers, and no availability. Not changed. |
+
 ## Security
 
 | Lead | Verdict |

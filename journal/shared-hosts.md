@@ -79,7 +79,7 @@ describes what no kernel can know, such as a shared hypervisor.
 | `/etc/machine-id` | It belongs to the image, so it is equal on different machines and absent in many containers. |
 | The boot id instead of the address | A node of version 0.4 has none, and one that is still down after a reboot has the old one. Both would stop sharing a host with their neighbours, which the address had shown. |
 | The ids in each `Member` | Version 0.4 drops them at each membership change, and the copy would register again each time. |
-| The same address *or* boot id, from the node records | Chosen. A missing or outdated id falls back to the old rule, so it needs no format level. |
+| The same address *or* boot id, from the node records | Chosen. A missing or outdated id falls back to the old rule. It seemed to need no format level; [bug 347](bug-347-last-old-container-stops-the-shards.md) shows why it does. |
 
 Host ids decide only between two nodes that both have one. While they are being introduced, the nodes
 of a machine thus stay one host. That relation is not transitive, so the code compares pairs, and

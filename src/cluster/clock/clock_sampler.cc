@@ -38,7 +38,7 @@ void ClockSampler::UpdateMembers() {
   const NodeLocation self = GetLocation(view, context_.self);
   has_single_host_ = std::ranges::all_of(view.nodes, [&](const auto& node) {
     const NodeRecord& record = node.second.record;
-    return ShareDomain(FailureDomain::kHost, self, GetLocation(record)) ||
+    return ShareDomain(FailureDomain::kHost, self, GetLocation(view, record)) ||
            (record.is_retired && record.is_down);
   });
   if (const auto shard = view.shards.find(context_.shard); shard != view.shards.end()) {
@@ -82,7 +82,7 @@ void ClockSampler::UpdateWitnesses() {
     std::swap(candidates[runtime_.GetRandom() % candidates.size()], candidates.back());
     const NodeRecord& node = *candidates.back();
     candidates.pop_back();
-    const NodeLocation location = GetLocation(node);
+    const NodeLocation location = GetLocation(view, node);
     const auto shares_clock = [&](const NodeLocation& used) {
       return ShareMachine(location, used);
     };

@@ -13,12 +13,13 @@ std::string_view NodeLocation::GetDomainName(FailureDomain domain) const {
   return host_id.empty() ? address : host_id;
 }
 
-NodeLocation GetLocation(const NodeRecord& node) {
-  return {.node = node.name,
-          .address = node.seed_endpoint.host,
-          .zone = node.zone,
-          .host_id = node.host_id,
-          .boot_id = node.boot_id};
+NodeLocation GetLocation(const ClusterView& view, const NodeRecord& node) {
+  NodeLocation location{.node = node.name, .address = node.seed_endpoint.host, .zone = node.zone};
+  if (view.IsFormatLevel5Enabled()) {
+    location.host_id = node.host_id;
+    location.boot_id = node.boot_id;
+  }
+  return location;
 }
 
 NodeLocation GetLocation(const ClusterView& view, const Member& member) {
@@ -28,8 +29,8 @@ NodeLocation GetLocation(const ClusterView& view, const Member& member) {
 NodeLocation GetLocation(const ClusterView& view, const std::string& node,
                          std::string_view address) {
   const auto entry = view.nodes.find(node);
-  NodeLocation location =
-      entry == view.nodes.end() ? NodeLocation{.node = node} : GetLocation(entry->second.record);
+  NodeLocation location = entry == view.nodes.end() ? NodeLocation{.node = node}
+                                                    : GetLocation(view, entry->second.record);
   location.address = address;
   return location;
 }
@@ -39,7 +40,7 @@ std::vector<NodeLocation> ListLocations(const ClusterView& view,
   std::vector<NodeLocation> locations;
   for (const std::string& name : nodes) {
     const auto node = view.nodes.find(name);
-    if (node != view.nodes.end()) locations.push_back(GetLocation(node->second.record));
+    if (node != view.nodes.end()) locations.push_back(GetLocation(view, node->second.record));
   }
   return locations;
 }
@@ -59,7 +60,7 @@ bool ShareDomain(FailureDomain domain, const NodeLocation& left, const NodeLocat
     return left.zone.empty() ? left.node == right.node : left.zone == right.zone;
   }
   if (!left.host_id.empty() && !right.host_id.empty()) return left.host_id == right.host_id;
-  // The address also covers a node of version 0.4, and one that has not started since a reboot.
+  // The address also covers a node that has not started since a reboot.
   return left.address == right.address || (!left.boot_id.empty() && left.boot_id == right.boot_id);
 }
 

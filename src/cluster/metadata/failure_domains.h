@@ -29,7 +29,9 @@ struct NodeLocation {
   std::string_view GetDomainName(FailureDomain domain) const;
 };
 
-NodeLocation GetLocation(const NodeRecord& node);
+// Omits the host id and the boot id until format level 5: a node of version 0.4 has neither, so it
+// would pass for another host, whose acknowledgement every commit of its neighbours needs.
+NodeLocation GetLocation(const ClusterView& view, const NodeRecord& node);
 // Has the address of `member`, which is the one that its peers use, even if `view` has another.
 NodeLocation GetLocation(const ClusterView& view, const Member& member);
 NodeLocation GetLocation(const ClusterView& view, const std::string& node,

@@ -328,7 +328,7 @@ std::optional<PlanStep> PlanCopyRepair(const ClusterView& view, ShardId shard,
   std::vector<NodeLocation> peers = ListVoterLocations(view, view.shards.at(shard).record);
   std::erase_if(peers, [&](const NodeLocation& peer) { return peer.node == source; });
   const auto count_voters_on_host = [&](const NodeRecord& node) {
-    return CountDomainPeers(FailureDomain::kHost, GetLocation(node), peers);
+    return CountDomainPeers(FailureDomain::kHost, GetLocation(view, node), peers);
   };
   // A copy on a host that has one already adds nothing, and ScheduleSeparations would move it back.
   const auto max_voter_count = count_voters_on_host(view.nodes.at(source).record);

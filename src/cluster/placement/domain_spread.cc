@@ -32,7 +32,7 @@ DomainSpread::DomainSpread(const ClusterView& view) : view_(view) {
   for (const auto& [name, node] : view.nodes) {
     ZoneSample& sample = samples[node.record.zone];
     if (sample.host_count == kReceiverSampleSize || !AcceptsOptionalCopy(view, name)) continue;
-    const NodeLocation location = GetLocation(node.record);
+    const NodeLocation location = GetLocation(view, node.record);
     const size_t peer_count = CountDomainPeers(kHost, location, sample.nodes);
     if (peer_count >= kReceiverSampleSize) continue;
     if (peer_count == 0) ++sample.host_count;
@@ -113,7 +113,7 @@ bool DoesMoveKeepSpread(const ClusterView& view, const PlacementRecord& placemen
   std::vector<NodeLocation> peers = ListLocations(view, placement.nodes);
   std::erase_if(peers, [&](const NodeLocation& peer) { return peer.node == source; });
   const auto count_peers = [&](const std::string& node) {
-    const NodeLocation location = GetLocation(view.nodes.at(node).record);
+    const NodeLocation location = GetLocation(view, view.nodes.at(node).record);
     return std::pair(CountDomainPeers(kHost, location, peers),
                      CountDomainPeers(kZone, location, peers));
   };

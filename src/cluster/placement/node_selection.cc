@@ -43,7 +43,7 @@ std::string AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& a
 NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes) {
   for (const auto& [name, node] : view.nodes) {
     const size_t index = indexes_by_name_[name] = nodes_.size();
-    nodes_.push_back({.record = &node.record, .location = GetLocation(node.record)});
+    nodes_.push_back({.record = &node.record, .location = GetLocation(view, node.record)});
     if (IsNodeAvailable(view, name) && std::ranges::count(excluded_nodes, name) == 0) {
       candidates_.push_back(index);
     }

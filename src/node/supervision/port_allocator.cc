@@ -129,7 +129,7 @@ std::set<std::string> PortAllocator::ListAliases() const {
   for (const auto& [name, node] : view.nodes) {
     const Endpoint& seed = node.record.seed_endpoint;
     if (seed.host != self.address && seed.port != options.port &&
-        ShareDomain(FailureDomain::kHost, self, GetLocation(node.record))) {
+        ShareDomain(FailureDomain::kHost, self, GetLocation(view, node.record))) {
       addresses.insert(seed.host);
     }
   }

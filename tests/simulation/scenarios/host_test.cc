@@ -163,6 +163,28 @@ TEST(HostScenario, WriteThatTwoContainersOfOneMachineHoldIsNotAcknowledged) {
   EXPECT_GE(scenario.GetElapsedTime() - start_time, 5s);
 }
 
+TEST(HostScenario, ContainersOfOneMachineServeThroughAnUpgrade) {
+  ClusterOptions options{
+      .node_count = 3, .shard_count = 1, .host_count = 1, .uses_containers = true};
+  options.node.format_level = kVersion04FormatLevel;
+  Scenario scenario("upgrade of containers on one machine", options);
+  for (const char* name : {"n0", "n1"}) {
+    scenario.UpgradeNode(scenario.GetNode(name));
+    scenario.RunFor(10s);
+  }
+  // Version 0.4 registers no boot id.
+  scenario.GetNode("n2").Crash();
+  auto [record, revision] = scenario.GetView().nodes.at("n2");
+  record.boot_id.clear();
+  const auto etcd = scenario.metadata().CreateClient(scenario.client_machine());
+  ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(),
+                                            SwapRecord(*etcd, record, revision)));
+  scenario.RunFor(100ms);
+  const Duration start_time = scenario.GetElapsedTime();
+  EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  EXPECT_LT(scenario.GetElapsedTime() - start_time, 2s);
+}
+
 TEST(HostScenario, WritesWaitForTheOnlyRemoteVoter) {
   for (const FaultKind kind :
        {FaultKind::kPowerLoss, FaultKind::kDiskStall, FaultKind::kEmptyDisk}) {
