@@ -166,6 +166,8 @@ TEST(ClientServerTest, CachedRepliesWaitBrieflyForClientMemory) {
 
 TEST(ClientServerTest, LimitsConnectionsAndSharesOneRoutingTimeout) {
   Simulation simulation(1);
+  // Requests that arrive after the first ones wait for a timeout of their own.
+  simulation.network().options().fragmentation_probability = 0;
   SimulatedMachine& machine = simulation.AddMachine("n1");
   ClusterViewCache cluster(machine);
   const NodeInfo info;

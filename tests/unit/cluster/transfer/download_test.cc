@@ -169,7 +169,8 @@ TEST_F(DownloadTest, CorruptChunkFailsTheSourceOnly) {
 }
 
 TEST_F(DownloadTest, ChunkThatIsDamagedAfterItsReadFailsNeitherCopy) {
-  ReplaceSourceFiles(0, 2);
+  // With a second file, the damaged read could be that of its directory.
+  ReplaceSourceFiles(0, 1);
   SimulatedDisk& disk = source_.machine.disk();
   disk.options().corrupt_read_index = disk.counters().read_count + 2;
   const Result<Checkpoint> checkpoint = receiver_.Download(request_);

@@ -48,7 +48,10 @@ TEST_F(ImportTest, ConcurrentFetchesShareOneTransfer) {
 TEST_F(ImportTest, RangeRunsAreCompressedOnlyIfTheReceiverAsks) {
   FileShape shape = kShape;
   shape.zero_suffix_bytes = shape.section_bytes - kChunkBytes;
-  ReplaceSourceFiles(10, 10, shape);
+  shape.kind = FileKind::kRangeRun;
+  ReplaceSourceFiles(10, 5, shape);
+  shape.kind = FileKind::kValueSegment;
+  ReplaceSourceFiles(0, 5, shape);
   AddImport(receiver_.Download(request_));
   EXPECT_GT(source_.machine.sent_bytes(), kImportBytes);
   SpawnedTask fetch(replica_.machine, FetchImport());
