@@ -70,3 +70,15 @@ so `ShardSurvivesAVoterFailureWhileAFullReplicaIsReplaced` never reached its tri
 at 1.6 and 1.8 times stalled below the reserve, probably because of the overhead of its many small files. Two of its copies waited for log that the mark withheld.
 Before the 5 s rule, one run ended with no room for any checkpoint. Nothing but more space ends that state, and the rule only makes it rarer.
 `tests/known_bugs/cases/many_syncs_fill_disk.py` is the expected failure.
+
+## Third fix
+
+`ConcurrentSyncsToATightDiskFinishOnceWritesEnd` stalled for 5 of 36 seeds, with no room for any
+checkpoint. A seeding log pauses at its share of four segments, but its size was taken from its
+finished segment files. When other syncs had installed, a paused log resumed, and appended the 900 KB
+that its connection had queued while those files still showed 128 KB. Its checkpoint then filled the
+disk. The size now includes the unwritten batches, and 60 of 60 seeds finish.
+
+Ending the stream of a paused log on a marked node, to discard the queue, left 1 of 36 stalls, and
+added nothing to that fix. A disk of 1.4 times the data still falls below two free segments for
+about half of the seeds.

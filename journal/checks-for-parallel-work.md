@@ -59,7 +59,7 @@ ran with six seeds, and five of about 600 depended on theirs.
 | Scenario | Cause | Change |
 | --- | --- | --- |
 | `RemovingLargeFieldsFreesTheirSpace` | The system: [bug 338](bug-338-merge-step-waits-on-full-disk.md) | None |
-| `ConcurrentSyncsToATightDiskFinishOnceWritesEnd` | The system, in 1 of 6: four learners wait for log on a full disk, as in [bug 257](bug-257-installing-syncs-exhaust-reserve.md), which is open | None. `make soak` can fail on it. |
+| `ConcurrentSyncsToATightDiskFinishOnceWritesEnd` | The system, in 1 of 6: four learners wait for log on a full disk, as in [bug 257](bug-257-installing-syncs-exhaust-reserve.md), which is open | None at first; the [cause](seed-dependent-tests.md) was fixed later |
 | `ReceiverReplaysItsLogIfTheNewerFilesAreLarger` | Its precondition failed in 3 of 13: the other clients' log made 2.6 MB of files cheaper than 2.7 MB of log | Three times the keys |
 | `ReportsAFullDiskOnAPrimaryAndOnAReplica` | It waited 5 s for a mark that lasts at least 5 s | The disks stay full for 2 s more |
 | `CommitPacingTest` | 497 delayed writes, where it demanded over 500 | It writes for up to 1 s more to reach that count |
@@ -70,7 +70,8 @@ what they once had, so a range of the same size replaced them.
 Two rarer cases appeared as other changes shifted the timing. `RestartsOfFullNodesWithManyCopies...`
 took the redirect of a handover for a refused deletion, and now follows one redirect.
 `ReturningReplicaCatchesUp...` saw 46 ms against its limit of 40 in 1 of 40 seeds. That is the pacing
-of the catch-up, not the test, so the limit stays.
+of the catch-up, not the test, so the limit stays. [Later sweeps](seed-dependent-tests.md) found its
+cause, and more such cases.
 
 ## Known-bug cases
 
@@ -85,3 +86,22 @@ processor limits. Its case with large values now runs on tmpfs, with the same li
 tests of resident size run after the others, two at a time. Asserting accounted bytes in the
 simulator instead would be weaker: the excess of bugs 173 and 299 is memory that nothing accounts
 for. They remain sensitive to other programs until those bugs are fixed.
+
+## Second reading
+
+A model that wrote none of these changes read each of them.
+
+| Change | Verdict |
+| --- | --- |
+| `ReceiverReplaysItsLog...`, more keys | As strict. The assertions are the same, and the keys are the precondition. |
+| `ReportsAFullDisk...`, 2 s more | As strict. Recovery still gets 5 s from the moment at which the disks have space. |
+| `CommitPacingTest`, up to 1 s more | As strict for its purpose: the count shows that pacing ran before the failover. It now tolerates a quarter fewer delayed writes per second, which it never claimed to judge. |
+| The followed redirect | As strict. The second reply must count all 83 keys, so the first attempt had no effect, and any other error still fails. |
+| `test_overload.py` on tmpfs | The same limits, and it passes with the refusal of tmpfs, which applies only beyond loopback. No case has large values on a disk any more, and the case skips before Linux 6.6. |
+| `quiet_machine` | Nothing is dropped: `make cluster-test` runs the marker and its complement. |
+| Cases of bugs 118 and 173 | By reading, stronger triggers for the same promises. The socket limits refuse a shared network namespace. |
+| Strict known-bug cases | Right, but the case of bug 257 depended on three seeds, and missed its bug for 4 of 24 offsets after the fix of its stall. It now tries 16. That of bug 36 showed in 24 of 24. |
+| Removing the case of bug 309 | Acceptable: it had stopped showing anything, and every run keeps the check. The bug has no reproduction on this code. |
+| `seeds.txt` | As strict: 640 seeds replace 628, and `--require-coverage` stays. |
+| `request_cost_test.cc` | It can fail, and it measures the bytes that it names. With reads that skip the chunk checksum, all 14 cold cases that read the disk failed: GET fell from 66,000 bytes to 332, and ZSCORE from 70,000 to 4,081. The other 26 cases passed. Ticks and round trips are medians, so a cost that fewer than half of the requests pay does not show. Replies are checked only for errors. |
+| The fix of bug 338 | Right. One side effect is repaired, without a test: a deferral under a lease used up the five minutes, after which a step ran without measuring the free space. The scenario shows the bug only for some seeds, so a single run may miss a regression. |
