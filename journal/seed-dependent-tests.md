@@ -4,7 +4,7 @@
 in ten then breaks `main` at one landing in ten, and the author of that landing cannot tell why.
 
 **Method.** `PINKV_SCENARIO_SEED` now shifts the seed inside `Simulation`, so it reaches the unit
-tests too. Each test ran in its own process: about 700 scenarios with 13 seeds, and 1,450 unit tests
+tests too. Each test ran in its own process: about 700 scenarios with 14 seeds, and 1,450 unit tests
 with 5, on the commits of the moment. For each failure, that seed's log showed whether the system or
 the test was wrong. No seed was chosen. The last sweeps of the unit tests still found about one new
 case each, so more remain. Two scenarios of the range repair were fixed with that code.
