@@ -42,7 +42,15 @@ likeliest to be used again.
 | Answering the next write with `CLUSTERDOWN`, or closing when it arrives | The same, and for every pooled connection after each second failover. |
 | Closing after `TRYAGAIN`, or when a slot migrates here | That connection is in use for the shard's other slots or for the retry, so the close would race with requests. |
 
-So the 250 ms rule remains after `TRYAGAIN`, for a slot that migrates to the copy, and on a connection that has sent anything since its pipeline ended, or within 250 ms before the seal.
+*Third fix.* The seal was not early enough either. In seed 4129 a primary came back 0.4 s after a planned failover, and a client whose slot map still named it
+sent a request that crossed the close. Any close can cross a request, but only a client with a stale map sends one to a replica, and maps are refreshed within
+seconds of a redirect. So a connection now keeps its expired refusals for 5 s without input. A seal within that time renews the redirects until the next input,
+which then gets `MOVED` once more, with the usual 250 ms of draining. Only a longer silence leads to the close. That also covers a seal within 250 ms of the
+redirect, which the second fix had left open, and which the original test case could hit. Renewing instead of closing after any silence was rejected (reasoned):
+after each second failover, every pooled connection would cost 250 ms and two of the client's few permitted redirects. What remains is a client that was silent
+for 5 s after its redirect, and sends to this replica within one round trip of the seal. Its request is not executed.
+
+So the 250 ms rule remains after `TRYAGAIN`, for a slot that migrates to the copy, and on a connection that has sent anything since its pipeline ended.
 `RequestOrderTest.StalledPipelineIsClosedWhenItsCopyBecomesPrimary` and `test_pipeline_order.py` fail without the second fix; `PromotionClosesNoOtherConnection` has its limits.
 
 **Tests.** `RequestOrderTest.RoutingTimeoutRefusesTheWholePipelineButNotItsRetry` (before: 24,966 of 50,000 refused), `RedirectCoversThePipelineAfterTheCopyBecomesPrimary` and

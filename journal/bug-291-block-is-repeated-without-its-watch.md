@@ -38,6 +38,8 @@ What is left is to choose the errors. An abort is safe, so pinkv aborts whenever
 belongs to the watch: same address, a watched key, 60 s. It also needs to know that the watch has lost
 its connection. While the primary still sees that connection as open, a block on another one runs.
 Otherwise every application that mixes both kinds of block on a key would get aborts in steady state.
+[Bug 344](bug-344-lost-watch-is-not-recognized.md) narrowed that exception, and redirects every WATCH
+on a replica.
 
 ### Part 1: a former primary answers a watching connection's reads
 

@@ -1,7 +1,9 @@
 """A check-and-set of a stock client never overwrites a newer write, wherever it sends its block."""
 
+import socket
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import pytest
 from harness import compute_slot, wait_until
 
 CLIENT_DIRECTORY = Path(__file__).parent / "outage_clients"
+TCP_REPAIR = 19
 
 
 @contextmanager
@@ -53,6 +56,21 @@ def crash_primary(cluster, key):
     cluster.kill_node(node)
     cluster.start_node(node)
     cluster.wait_until_healthy()
+
+
+def test_block_after_a_half_open_connection_is_aborted(cluster):
+    with cluster.connect_to_primary("key") as connection:
+        connection.execute_command("WATCH", "key")
+        # In repair mode a socket closes without sending anything.
+        try:
+            connection.socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        except PermissionError:
+            pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")
+    time.sleep(0.5)  # A younger watch counts as being in use.
+    with cluster.connect_to_primary("key") as connection:
+        connection.execute_command("SET", "key", "newer")
+        connection.execute_pipeline([["MULTI"], ["SET", "key", "outdated"], ["EXEC"]])
+        assert connection.execute_command("GET", "key") == b"newer"
 
 
 @pytest.mark.parametrize(

@@ -147,8 +147,6 @@ struct ClientSession final : ClientState {
   // the reply, because a client that has missed the reply may send the block again.
   std::unique_ptr<KeyWatch> exec_watch;
   SlotId watched_slot;  // Of the last WATCH.
-  // Set when a null reply has hidden a redirect, which the retry must get even on a replica.
-  bool next_watch_needs_primary = false;
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;

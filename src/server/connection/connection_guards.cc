@@ -90,7 +90,10 @@ Task<> CloseRedirectedConnectionsBeforePromotion(ClientPort& port) {
     if (!replicator.is_electing()) continue;
     for (const auto& [id, session] : port.sessions) {
       // A client whose request fails on a busy connection would repeat writes that have executed.
-      if (!session->replies.IsSilentSinceRedirect() || session->HasUnfinishedRequest()) continue;
+      if (session->HasUnfinishedRequest()) continue;
+      // One that was redirected recently may have a stale slot map, and send at any moment.
+      session->replies.RenewRedirects();
+      if (!session->replies.IsSilentSinceRedirect()) continue;
       port.context.runtime.ReachProbe("client.redirected_connection_closed");
       session->replies.Close();
     }

@@ -25,7 +25,7 @@ Task<> RestartRequestsAfterHandover(ClientPort& port);
 
 // When the copy is about to become the primary, closes the connections that have been idle since it
 // redirected a request of its shard. Their next request may be the stalled rest of that pipeline,
-// which would then execute. Never returns.
+// which would then execute. Recent redirects are renewed instead. Never returns.
 Task<> CloseRedirectedConnectionsBeforePromotion(ClientPort& port);
 
 // Restarts and redirects the requests that have waited for kReadIndexTimeout on a replica whose

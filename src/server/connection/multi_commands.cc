@@ -129,7 +129,6 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (is_aborted) {
     request.reply.Truncate(0);
     request.reply.WriteNullArray();
-    session.next_watch_needs_primary = true;
   }
   if (is_large) co_await block->requests.ClearInSteps(request.context.runtime);
   co_return {};
@@ -147,8 +146,7 @@ Task<Status> HandleDiscard(ServerRequest& request) {
 // refusal, the client would not expect the watch, and a plain block could get a null reply.
 Status LogWatch(ServerRequest& request) {
   ServedCopy& copy = *request.context.copy;
-  if (copy.replicator.role() != ServingRole::kPrimary ||
-      !copy.store.context().is_format_level_5_enabled) {
+  if (!copy.store.context().is_format_level_5_enabled) {
     return {};
   }
   const Result<LogAddress> address =
@@ -163,8 +161,8 @@ Status LogWatch(ServerRequest& request) {
 
 Task<Status> HandleWatch(ServerRequest& request) {
   ClientSession& session = request.session;
-  const bool needs_primary = std::exchange(session.next_watch_needs_primary, false);
-  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, needs_primary));
+  // It is admitted as a write, because only a primary can log it.
+  CO_RETURN_IF_ERROR(co_await RequireLocalRoute(session, request.slot, /*is_write=*/true));
   if (!session.watch) {
     session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
                                                &request.context.counters.client_memory);

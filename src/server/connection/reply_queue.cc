@@ -228,9 +228,9 @@ Task<> ReplyQueue::SendUntilClosed() {
       routing_deadline_ = kNoDeadline;
       ChargeOutput();
       refusals_.RecordSentReplies(CountSentReplies());
+      const Duration interval = output_reservation_.empty() ? kPipelineEndGap : kOutputPollInterval;
       const bool holds_memory = !output_reservation_.empty() || !refusals_.empty();
-      co_await finished_.Wait(holds_memory ? context_.runtime.Now() + kOutputPollInterval
-                                           : kNoDeadline);
+      co_await finished_.Wait(holds_memory ? context_.runtime.Now() + interval : kNoDeadline);
       continue;
     }
     if (IsNextReplyHeld()) {

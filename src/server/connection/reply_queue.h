@@ -61,7 +61,11 @@ class ReplyQueue {
   }
   // Has no effect unless `refusal` is a redirect to another copy of this shard.
   void RememberRedirect(SlotId slot, const Refusal& refusal);
-  // True if the pipeline of such a redirect counts as ended, and no input has arrived since.
+  // See PipelineRefusals. Has no effect without such a redirect.
+  void RenewRedirects() {
+    if (has_redirect_) refusals_.RenewRedirects();
+  }
+  // True if no input has arrived for kExpiredRefusalRetention after such a redirect's pipeline.
   bool IsSilentSinceRedirect() const { return has_redirect_ && refusals_.empty(); }
   bool is_draining_input() const { return refusals_.is_draining(); }
   // Called around each wait for input.

@@ -11,7 +11,7 @@ constexpr size_t kQueuedRequestsPerYield = 128;
 constexpr size_t kQueuedRequestsPerClockCheck = 8;
 constexpr std::string_view kAbandonedWatchError =
     "EXECABORT Transaction discarded because it writes a modified key that this host watched on "
-    "another connection, which has closed or lost its primary. Start again with WATCH.";
+    "another connection, which it may have lost. Start again with WATCH.";
 
 // FLUSHALL and SCAN are examples. A script without keys accesses none.
 bool AccessesWholeShard(const Command& command) {
@@ -95,18 +95,19 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
 // Whether `block` may rely on a modified watch that its client made on another connection.
 bool HasModifiedAbandonedWatch(const ClientSession& session, const MultiBlock& block,
                                const KeyWatch* watch, Transaction& transaction) {
-  if (!block.has_write_command || !transaction.HasAbandonedWatches()) return false;
-  absl::flat_hash_set<KeyDigest> unwatched_digests;
+  if (!block.has_write_command || !transaction.HasLoggedWatches()) return false;
+  std::vector<KeyDigest> unwatched_digests;
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);
     if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
     for (const Key& key : request.keys) {
       if (watch == nullptr || !watch->Contains(request.slot, key))
-        unwatched_digests.insert(key.digest);
+        unwatched_digests.push_back(key.digest);
     }
   }
   return !unwatched_digests.empty() &&
-         transaction.HasModifiedAbandonedWatch(session.ComputeHostHash(), unwatched_digests);
+         transaction.HasModifiedAbandonedWatch(session.ComputeHostHash(), session.connect_time,
+                                               unwatched_digests);
 }
 
 // Applies the effects of the server commands in a block whose transaction has ended with

@@ -73,6 +73,17 @@ bool PipelineRefusals::CoversRequest(const Entry& entry, ServingRole role) const
          (idle_time_ < entry.expiry_idle_time && (is_draining_ || role == ServingRole::kPrimary));
 }
 
+void PipelineRefusals::RenewRedirects() {
+  UpdateIdleTime(kExpiredRefusalRetention);
+  if (!idle_start_time_) return;
+  idle_start_time_.reset();
+  is_renewed_ = true;
+  last_expiry_idle_time_ = idle_time_ + kPipelineEndGap;
+  for (auto& [slot, entry] : refusals_) {
+    if (entry.refusal.is_redirect) entry.expiry_idle_time = last_expiry_idle_time_;
+  }
+}
+
 void PipelineRefusals::BeginReceive(bool has_partial_request) {
   receive_start_time_ = executor_.Now();
   has_partial_request_ = has_partial_request;
@@ -88,6 +99,7 @@ void PipelineRefusals::EndReceive() {
     }
   }
   if (!empty()) UpdateIdleTime();
+  is_renewed_ = false;
   receive_start_time_.reset();
   idle_start_time_.reset();
 }
@@ -104,15 +116,15 @@ void PipelineRefusals::FinishDraining() {
   for (auto& [slot, entry] : refusals_) entry.reply_count = entry.original_reply_count;
 }
 
-void PipelineRefusals::UpdateIdleTime() {
+void PipelineRefusals::UpdateIdleTime(Duration retention) {
   const MonotonicTime now = executor_.Now();
   if (idle_start_time_) idle_time_ += now - *idle_start_time_;
   idle_start_time_.reset();
-  if (!receive_start_time_ || has_partial_request_ || is_draining_ ||
+  if (!receive_start_time_ || has_partial_request_ || is_draining_ || is_renewed_ ||
       sent_reply_count_ <= last_reply_number_) {
     return;
   }
-  if (idle_time_ < last_expiry_idle_time_) {
+  if (idle_time_ < last_expiry_idle_time_ + retention) {
     idle_start_time_ = now;
     return;
   }

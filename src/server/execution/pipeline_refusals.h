@@ -28,6 +28,9 @@ namespace pinkv {
 
 // Exceeds TCP's minimum retransmission timeout.
 inline constexpr Duration kPipelineEndGap = 250ms;
+// How long a connection without input keeps its expired refusals, for RenewRedirects. Clients have
+// refreshed their slot maps by then.
+inline constexpr Duration kExpiredRefusalRetention = 5s;
 
 // Replies are numbered from 0. A `slot` of nullopt stands for a request on the whole shard.
 class PipelineRefusals {
@@ -47,13 +50,16 @@ class PipelineRefusals {
   // The error for the request that is executing, or null. Valid until the next other call.
   const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const;
 
+  // On an idle connection, makes the redirects cover the next input, however late it is.
+  void RenewRedirects();
+
   // Called around each wait for input.
   void BeginReceive(bool has_partial_request);
   void EndReceive();
   // Called with the number of replies sent so far, and periodically unless empty().
   void RecordSentReplies(uint64_t reply_count) {
     sent_reply_count_ = reply_count;
-    if (!empty()) UpdateIdleTime();
+    if (!empty()) UpdateIdleTime(kExpiredRefusalRetention);
   }
 
   bool is_draining() const { return is_draining_; }
@@ -73,7 +79,8 @@ class PipelineRefusals {
   };
 
   bool CoversRequest(const Entry& entry, ServingRole role) const;
-  void UpdateIdleTime();
+  // Removes the refusals once all have been expired for `retention`.
+  void UpdateIdleTime(Duration retention = {});
 
   Executor& executor_;
   std::map<std::optional<SlotId>, Entry> refusals_;
@@ -88,6 +95,7 @@ class PipelineRefusals {
   // The total wait for a new request while every refusal was sent.
   Duration idle_time_{};
   std::optional<MonotonicTime> idle_start_time_;
+  bool is_renewed_ = false;  // Idle time does not count until the next input.
   bool is_draining_ = false;
   bool has_drained_ = false;  // Since `refusals_` was last empty.
   Duration drain_gap_ = kPipelineEndGap;

@@ -28,6 +28,14 @@ bool KeyWatch::Contains(SlotId slot, const Key& key) const {
 Result<LogAddress> KeyWatch::LogKeys(SlotId slot, std::span<const Key> keys, uint64_t host_hash) {
   if (logged_slots_.empty()) logged_number_ = store_.core_.runtime.GetRandom();
   if (key_count_ + keys.size() > kMaxLoggedWatchKeyCount) keys = {};
+  // A logged watch knows the keys of one slot only, so one in several slots counts as modified.
+  if (logged_slots_.size() > (logged_slots_.contains(slot) ? 1 : 0)) keys = {};
+  if (logged_slots_.size() == 1 && !logged_slots_.contains(slot)) {
+    const SlotId first_slot = *logged_slots_.begin();
+    if (store_.core_.slots.GetAccess(first_slot) == SlotAccess::kOwned) {
+      RETURN_IF_ERROR(store_.watch_logger_.AddKeys({first_slot, logged_number_}, host_hash, {}));
+    }
+  }
   Result<LogAddress> address =
       store_.watch_logger_.AddKeys({slot, logged_number_}, host_hash, keys);
   if (address) logged_slots_.insert(slot);

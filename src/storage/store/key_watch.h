@@ -16,7 +16,7 @@ class StoreImpl;
 
 inline constexpr size_t kMaxWatchedKeyCount = 1 << 20;
 
-// A logged watch with more keys covers their whole slots.
+// A logged watch with more keys, or in several slots, covers those slots.
 inline constexpr size_t kMaxLoggedWatchKeyCount = 64;
 
 // Destroy it before the store. Transaction::IsModified evaluates it. If it is logged, destruction

@@ -1,6 +1,7 @@
 #include "storage/store/logged_watch_table.h"
 
 #include <algorithm>
+#include <cstdint>
 
 namespace pinkv {
 namespace {
@@ -46,24 +47,37 @@ void LoggedWatchTable::AddWatches(const std::optional<std::vector<LoggedWatch>>&
 }
 
 void LoggedWatchTable::Abandon(LoggedWatchId id) {
-  attached_.erase(id);
+  attach_times_.erase(id);
   if (entries_.contains(id)) abandoned_ages_[id] = 0;
 }
 
 void LoggedWatchTable::AbandonAll() {
-  attached_.clear();
+  attach_times_.clear();
   for (const auto& [id, entry] : entries_) abandoned_ages_[id] = 0;
 }
 
 bool LoggedWatchTable::HasAbandonedWatch(SlotId slot, uint64_t host_hash,
+                                         std::optional<KeyDigest> digest,
+                                         MonotonicTime connect_time,
                                          absl::FunctionRef<bool(const LoggedWatch&)> predicate) {
-  for (auto abandoned = abandoned_ages_.lower_bound({slot, 0});
-       abandoned != abandoned_ages_.end() && abandoned->first.slot == slot; ++abandoned) {
-    auto& [watch, watcher] = entries_.at(abandoned->first);
+  const auto end = index_.upper_bound({slot, host_hash, digest, UINT64_MAX});
+  for (auto entry = index_.lower_bound({slot, host_hash, digest, 0}); entry != end; ++entry) {
+    const LoggedWatchId id{slot, std::get<3>(*entry)};
+    if (!IsAbandoned(id, connect_time)) continue;
+    auto& [watch, watcher] = entries_.at(id);
     watch.is_modified = watcher->is_modified;
-    if (watch.host_hash == host_hash && predicate(watch)) return true;
+    if (predicate(watch)) return true;
   }
   return false;
+}
+
+bool LoggedWatchTable::IsAbandoned(LoggedWatchId id, MonotonicTime connect_time) const {
+  if (abandoned_ages_.contains(id)) return true;
+  // A client that reconnects may be unable to close its old connection.
+  const MonotonicTime attach_time = attach_times_.at(id);
+  const Duration age = executor_.Now() - attach_time;
+  return connect_time > attach_time && age >= kMinHalfOpenWatchAge &&
+         age <= kAbandonedWatchLifetime;
 }
 
 // Merges `watch` into an entry with the same id.
@@ -72,14 +86,16 @@ void LoggedWatchTable::AddWatch(const LoggedWatch& watch) {
   if (!entry.watcher) {
     entry = {{.id = watch.id, .host_hash = watch.host_hash}, objects_.CreateWatcher()};
     size_bytes_ += kBytesPerWatch;
-    if (!attached_.contains(watch.id)) abandoned_ages_[watch.id] = 0;
+    if (!attach_times_.contains(watch.id)) abandoned_ages_[watch.id] = 0;
   }
   entry.watch.covers_slot |= watch.covers_slot;
+  if (watch.covers_slot) index_.insert(MakeIndexEntry(entry.watch, std::nullopt));
   entry.watcher->is_modified |= watch.is_modified;
   for (const WatchedKey& key : watch.keys) {
     // A key whose collection differs has been modified, so the new one does not matter.
     if (std::ranges::count(entry.watch.keys, key.digest, &WatchedKey::digest) > 0) continue;
     entry.watch.keys.push_back(key);
+    index_.insert(MakeIndexEntry(entry.watch, key.digest));
     size_bytes_ += kBytesPerKey;
     objects_.AddObject(*entry.watcher, ObjectId::ForKey(watch.id.slot, key.digest));
     if (key.collection == CollectionId{}) continue;
@@ -88,9 +104,12 @@ void LoggedWatchTable::AddWatch(const LoggedWatch& watch) {
 }
 
 LoggedWatchTable::EntryMap::iterator LoggedWatchTable::RemoveEntry(EntryMap::iterator entry) {
-  attached_.erase(entry->first);
+  const LoggedWatch& watch = entry->second.watch;
+  if (watch.covers_slot) index_.erase(MakeIndexEntry(watch, std::nullopt));
+  for (const WatchedKey& key : watch.keys) index_.erase(MakeIndexEntry(watch, key.digest));
+  attach_times_.erase(entry->first);
   abandoned_ages_.erase(entry->first);
-  size_bytes_ -= kBytesPerWatch + kBytesPerKey * entry->second.watch.keys.size();
+  size_bytes_ -= kBytesPerWatch + kBytesPerKey * watch.keys.size();
   objects_.ReleaseWatcher(executor_, std::move(entry->second.watcher));
   return entries_.erase(entry);
 }

@@ -3,7 +3,8 @@
 // journal/bug-291-block-is-repeated-without-its-watch.md.
 //
 // Only a primary knows which watches still have their connection on it. Every other one is
-// abandoned: its client may send the block on any connection.
+// abandoned: its client may send the block on any connection. So may the client of a connection
+// that is half-open, which the primary can only suspect.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -12,12 +13,18 @@
 
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "storage/store/logged_watch.h"
 #include "storage/store/watch_table.h"
 
 namespace pinkv {
+
+// At least this long after a watch has lost its connection, its primary or its shard.
+inline constexpr Duration kAbandonedWatchLifetime = 60s;
+// From this age, an attached watch counts as abandoned for its host's newer connections.
+inline constexpr Duration kMinHalfOpenWatchAge = 250ms;
 
 class LoggedWatchTable {
  public:
@@ -42,17 +49,19 @@ class LoggedWatchTable {
 
   // ---- The state of this copy alone
 
-  // Precedes the first record of a watch whose connection is on this copy.
-  void Attach(LoggedWatchId id) { attached_.insert(id); }
+  // Precedes each record that adds keys to a watch whose connection is on this copy.
+  void Attach(LoggedWatchId id) { attach_times_[id] = executor_.Now(); }
   void Abandon(LoggedWatchId id);
   // For a change of the role. It also resets every age.
   void AbandonAll();
-  bool HasAbandonedWatches(SlotId slot) const {
-    const auto first = abandoned_ages_.lower_bound({slot, 0});
-    return first != abandoned_ages_.end() && first->first.slot == slot;
+  bool HasWatches(SlotId slot) const {
+    const auto first = entries_.lower_bound({slot, 0});
+    return first != entries_.end() && first->first.slot == slot;
   }
-  // Whether `predicate` holds for an abandoned watch of that host in `slot`.
-  bool HasAbandonedWatch(SlotId slot, uint64_t host_hash,
+  // Whether `predicate` holds for a watch of that host that includes `digest`, or covers `slot` if
+  // that is nullopt, and that is abandoned for a connection which opened at `connect_time`.
+  bool HasAbandonedWatch(SlotId slot, uint64_t host_hash, std::optional<KeyDigest> digest,
+                         MonotonicTime connect_time,
                          absl::FunctionRef<bool(const LoggedWatch&)> predicate);
   // The abandoned watches, each with an age that starts at 0 and that the caller maintains.
   absl::btree_map<LoggedWatchId, int>& abandoned_ages() { return abandoned_ages_; }
@@ -63,7 +72,13 @@ class LoggedWatchTable {
     std::unique_ptr<Watcher> watcher;
   };
   using EntryMap = absl::btree_map<LoggedWatchId, Entry>;
+  // The slot, the host hash, a watched key, and the watch number. Nullopt stands for every key.
+  using IndexEntry = std::tuple<SlotId, uint64_t, std::optional<KeyDigest>, uint64_t>;
 
+  static IndexEntry MakeIndexEntry(const LoggedWatch& watch, std::optional<KeyDigest> digest) {
+    return {watch.id.slot, watch.host_hash, digest, watch.id.watch_number};
+  }
+  bool IsAbandoned(LoggedWatchId id, MonotonicTime connect_time) const;
   void AddWatch(const LoggedWatch& watch);
   EntryMap::iterator RemoveEntry(EntryMap::iterator entry);
 
@@ -71,7 +86,8 @@ class LoggedWatchTable {
   WatchTable objects_;
   EntryMap entries_;
   uint64_t size_bytes_ = 0;
-  absl::btree_set<LoggedWatchId> attached_;
+  absl::btree_set<IndexEntry> index_;
+  absl::btree_map<LoggedWatchId, MonotonicTime> attach_times_;
   absl::btree_map<LoggedWatchId, int> abandoned_ages_;  // The entries that are not attached.
 };
 

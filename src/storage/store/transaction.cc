@@ -274,13 +274,12 @@ bool Transaction::IsModified(const KeyWatch& watch) {
   return true;
 }
 
-bool Transaction::HasAbandonedWatches() const {
-  return store_.core_.logged_watches.HasAbandonedWatches(entry_.slot);
+bool Transaction::HasLoggedWatches() const {
+  return store_.core_.logged_watches.HasWatches(entry_.slot);
 }
 
-bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash,
-                                            const absl::flat_hash_set<KeyDigest>& digests) {
-  const auto is_selected = [&](const WatchedKey& key) { return digests.contains(key.digest); };
+bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime connect_time,
+                                            std::span<const KeyDigest> digests) {
   // The table knows the applied writes.
   const auto has_unapplied_change = [this](const WatchedKey& key) {
     const bool has_expired = FindState(key.digest) && !Find({.digest = key.digest});
@@ -288,11 +287,14 @@ bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash,
            (key.collection != CollectionId{} &&
             range_index().HasStagedRecords(OpenCollection(key.collection)));
   };
-  return store_.core_.logged_watches.HasAbandonedWatch(
-      entry_.slot, host_hash, [&](const LoggedWatch& watch) {
-        return (watch.covers_slot || std::ranges::any_of(watch.keys, is_selected)) &&
-               (watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change));
-      });
+  const auto is_modified = [&](const LoggedWatch& watch) {
+    return watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change);
+  };
+  const auto has_watch = [&](std::optional<KeyDigest> digest) {
+    return store_.core_.logged_watches.HasAbandonedWatch(entry_.slot, host_hash, digest,
+                                                         connect_time, is_modified);
+  };
+  return has_watch(std::nullopt) || std::ranges::any_of(digests, has_watch);
 }
 
 std::optional<KeyInfo> Transaction::Find(const Key& key) {

@@ -144,11 +144,12 @@ class Transaction {
   // True if a key of `watch` was written or has expired since it was added, or if the copy's role
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
   bool IsModified(const KeyWatch& watch);
-  // Whether the slot has watches whose connections are not on this primary. See LoggedWatchTable.
-  bool HasAbandonedWatches() const;
-  // Whether one of them is from that host, includes one of `digests`, and has been modified. Call
-  // it before the first write.
-  bool HasModifiedAbandonedWatch(uint64_t host_hash, const absl::flat_hash_set<KeyDigest>& digests);
+  // Whether the slot has any. See LoggedWatchTable.
+  bool HasLoggedWatches() const;
+  // Whether one of them is from that host, includes one of `digests`, has been modified, and is
+  // abandoned for a connection that opened at `connect_time`. Call it before the first write.
+  bool HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime connect_time,
+                                 std::span<const KeyDigest> digests);
 
   // ---- Keys. An expired key is absent. KeyInfo::expiry is a plain deadline here.
 

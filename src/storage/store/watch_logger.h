@@ -5,12 +5,10 @@
 #include <vector>
 
 #include "storage/store/log_writer.h"
-#include "storage/store/logged_watch.h"
+#include "storage/store/logged_watch_table.h"
 
 namespace pinkv {
 
-// At least this long after a watch has lost its connection, its primary or its shard.
-inline constexpr Duration kAbandonedWatchLifetime = 60s;
 // Every checkpoint holds the watches. This is room for about 70,000 with one key each.
 inline constexpr uint64_t kMaxLoggedWatchBytes = 4 * kMiB;
 

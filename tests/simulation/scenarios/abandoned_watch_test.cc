@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "simulation/scenarios/scenario.h"
 #include "storage/store/watch_logger.h"
@@ -220,6 +221,40 @@ TEST(WatchScenario, WatchThatIsOpenOrHasEndedAbortsNoOtherBlock) {
   ASSERT_EQ(client.Call("PING"), "PONG");
   scenario.FailOver();
   EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "[OK]");
+}
+
+// The primary cannot tell a silent connection from one that its client has given up.
+TEST(WatchScenario, WatchOnASilentConnectionAbortsTheBlocksOfNewerConnections) {
+  WatchScenario scenario("half-open connection");
+  TestClient older_client = scenario.Connect();
+  ASSERT_EQ(older_client.Call("PING"), "PONG");
+  const TestClient client = scenario.Watch(scenario.key);
+  scenario.RunFor(kMinHalfOpenWatchAge);
+  scenario.Modify(scenario.key);
+  EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "EXECABORT");
+  EXPECT_EQ(WatchScenario::CallBlock(older_client, "SET " + scenario.key + " 1"), "[OK]");
+  scenario.RunFor(kAbandonedWatchLifetime - 1s);
+  EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "EXECABORT");
+  scenario.RunFor(2s);
+  EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "[OK]");
+}
+
+TEST(WatchScenario, WatchInSeveralSlotsIsModifiedByAKeyOfAnyOfThem) {
+  for (const bool modifies_first_key : {true, false}) {
+    WatchScenario scenario("watch in two slots");
+    std::string keys[] = {scenario.key, ""};
+    {
+      TestClient client = scenario.Watch(keys[0]);
+      do {
+        keys[1] += "x";
+      } while (client.Call("WATCH " + keys[1]) != "OK");
+    }
+    scenario.RunFor(10ms);
+    ASSERT_NE(ComputeSlot(keys[0]), ComputeSlot(keys[1]));
+    if (!modifies_first_key) std::swap(keys[0], keys[1]);
+    scenario.Modify(keys[0]);
+    EXPECT_EQ(scenario.OverwriteInBlock(keys[1]), "EXECABORT") << modifies_first_key;
+  }
 }
 
 // ioredis sends its unanswered commands again after a reconnect.

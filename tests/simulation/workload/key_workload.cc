@@ -149,7 +149,6 @@ Task<> KeyWorkload::RunClient(bool uses_replicas) {
 
 Task<> KeyWorkload::RunWatchedTransaction(SimulatedClient& client, WorkloadKey& key) {
   if (!key.history.CanBegin(/*is_write=*/false)) co_return;
-  traffic_.watched_keys().insert(key.name);
   std::optional<Words> watched_value;
   std::vector<ClientRequest> requests = {{{{"WATCH", key.name}}, {[](auto...) {}}}, {}};
   AddCommand(requests[1], key, MakeFullRead(key.shape.kind), ++pipeline_count_, &watched_value);

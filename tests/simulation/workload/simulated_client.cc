@@ -65,7 +65,7 @@ Task<bool> SimulatedClient::Connect(const HashTag& tag, bool is_read_only) {
 
 Task<bool> SimulatedClient::FollowPrimary() {
   const std::optional<ShardId> owner = traffic_.cluster().GetView().FindSlotOwner(tag_->slot);
-  if (uses_replicas_ || !owner) co_return true;
+  if (!owner) co_return true;
   const ShardRecord& shard = traffic_.cluster().GetShard(*owner);
   const Member* primary = shard.FindMember(shard.primary);
   if (primary == nullptr || primary->GetClientEndpoint() == endpoint_) co_return true;
@@ -83,6 +83,10 @@ const HashTag& SimulatedClient::DrawColocatedHashTag() {
 Task<bool> SimulatedClient::Exchange(std::vector<ClientRequest> requests) {
   std::string output;
   for (const ClientRequest& request : requests) EncodeRequest(request, output);
+  if (!requests.empty() && requests[0].commands[0][0] == "WATCH") {
+    traffic_.watched_keys().insert(connections_.at(endpoint_).watched_key =
+                                       requests[0].commands[0][1]);
+  }
   connections_.at(endpoint_).socket->Send(output);
   has_rejection_ = false;
   refused_slots_.clear();
@@ -196,9 +200,13 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     const ClientRequest& request = remaining.front();
     const auto& completions = request.completions;
     const bool is_multi = completions.size() > 1 && !request.is_script;
+    const std::string watched_key =
+        is_multi ? std::exchange(connections_.at(endpoint_).watched_key, {}) : "";
+    bool has_rejected_command = false;
     for (size_t index = 0; is_multi && index <= completions.size(); ++index) {
       CO_ASSIGN_OR_RETURN(const ReplyView queued, co_await ReceiveNextReply());
       if (queued.type() != ReplyType::kError) continue;
+      has_rejected_command = true;
       CheckReplyOrder(request, queued);
       HandleErrorReply(queued.text());
     }
@@ -207,7 +215,8 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     CheckReplyOrder(request, reply);
     const bool is_error = reply.type() == ReplyType::kError;
     if (is_error && reply.text().starts_with("EXECABORT ")) {
-      PINKV_CHECK(has_rejection_ || WritesWatchedKey(request), "unexpected {:?}", reply.text());
+      PINKV_CHECK(has_rejected_command || (is_multi && WritesWatchedKey(request, watched_key)),
+                  "unexpected {:?}", reply.text());
       has_rejection_ = true;
     } else if (is_error) {
       HandleErrorReply(reply.text());
@@ -220,6 +229,7 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     const bool is_array = is_multi || request.is_script;
     PINKV_CHECK(!is_array || reply.size() == completions.size(), "{} commands replied {}",
                 completions.size(), reply.ToString());
+    if (!watched_key.empty()) traffic_.watched_keys().extract(watched_key);
     counters.script_count += request.is_script;
     counters.executed_count += completions.size();
     if (is_on_replica_) counters.replica_read_count += completions.size();
@@ -247,11 +257,13 @@ void SimulatedClient::CheckReplyOrder(const ClientRequest& request, ReplyView re
               endpoint_.ToString(), command.front(), *slot);
 }
 
-bool SimulatedClient::WritesWatchedKey(const ClientRequest& request) const {
-  return std::ranges::any_of(request.commands, [this](const std::vector<std::string>& command) {
-    return IsWriteCommand(command) && std::ranges::any_of(command, [this](const std::string& word) {
-             return traffic_.watched_keys().contains(word);
-           });
+bool SimulatedClient::WritesWatchedKey(const ClientRequest& request,
+                                       const std::string& own_watched_key) const {
+  const auto is_watched = [&](const std::string& word) {
+    return word != own_watched_key && traffic_.watched_keys().contains(word);
+  };
+  return std::ranges::any_of(request.commands, [&](const std::vector<std::string>& command) {
+    return IsWriteCommand(command) && std::ranges::any_of(command, is_watched);
   });
 }
 

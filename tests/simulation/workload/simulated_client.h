@@ -32,8 +32,7 @@ class SimulatedClient {
   // Selects the connection for Exchange. Returns false if there is none.
   Task<bool> Connect(const HashTag& tag, bool is_read_only);
   // Replaces the selected connection if etcd names another primary for its slot, as a stock client
-  // does when another request is redirected. A client of replicas stays, because a replica may
-  // have answered its WATCH. Returns false if there is no connection.
+  // does when another request is redirected. Returns false if there is no connection.
   Task<bool> FollowPrimary();
   // A random hash tag that the slot map assigns to the shard of the connected one. Rarely another.
   const HashTag& DrawColocatedHashTag();
@@ -48,6 +47,7 @@ class SimulatedClient {
 
  private:
   struct Connection {
+    std::string watched_key;  // From WATCH until EXEC.
     std::unique_ptr<Socket> socket;
     ReplyParser parser;
   };
@@ -62,7 +62,8 @@ class SimulatedClient {
   Task<Status> CompleteRequests(std::span<const ClientRequest>& remaining);
   // Aborts if `request` was executed although an earlier one of its slot got a retryable error.
   void CheckReplyOrder(const ClientRequest& request, ReplyView reply);
-  bool WritesWatchedKey(const ClientRequest& request) const;
+  // Whether `request` writes a key that another connection has watched, and its own has not.
+  bool WritesWatchedKey(const ClientRequest& request, const std::string& own_watched_key) const;
   void HandleErrorReply(std::string_view text);
   void HandleConnectionError(const Error& error);
   void ReportError(std::string_view message);

@@ -46,8 +46,9 @@ class Traffic {
   const TrafficOptions& options() const { return options_; }
   const std::vector<HashTag>& hash_tags() const { return hash_tags_; }
   TrafficCounters& counters() { return counters_; }
-  // Only a block that writes one of these can be aborted for another connection's watch.
-  std::set<std::string>& watched_keys() { return watched_keys_; }
+  // The key of each WATCH whose block has not run on its connection. Only such a watch can abort a
+  // block of another connection.
+  std::multiset<std::string>& watched_keys() { return watched_keys_; }
   // While false, the clients that would read from replicas read from the primaries.
   bool uses_replicas() const { return uses_replicas_; }
   void set_uses_replicas(bool uses_replicas) { uses_replicas_ = uses_replicas; }
@@ -64,7 +65,7 @@ class Traffic {
   TrafficOptions options_;
   std::vector<HashTag> hash_tags_;
   TrafficCounters counters_;
-  std::set<std::string> watched_keys_;
+  std::multiset<std::string> watched_keys_;
   size_t remaining_burst_size_ = 0;
   bool uses_replicas_ = true;
   bool is_stopped_ = false;

@@ -97,16 +97,12 @@ TEST_F(ConnectionGuardsTest, WatchedKeysAreCountedOnceAndCharged) {
 
 TEST_F(ConnectionGuardsTest, FlushModifiesOnlyTheWatchedKeysThatExist) {
   TestClient writer = Connect(GetPrimary());
-  for (const Endpoint& endpoint : {GetPrimary(), GetReplica()}) {
-    TestClient client = Connect(endpoint);
-    EXPECT_EQ(client.Call("READONLY"), "OK");
-    for (const auto& [keys, expected] :
-         {std::pair("{b}absent", "[PONG]"), {"{b}absent b", "nil"}}) {
-      EXPECT_EQ(writer.Call("SET b 1"), "OK");
-      EXPECT_EQ(client.Call(fmt::format("WATCH {}", keys)), "OK");
-      EXPECT_EQ(writer.Call("FLUSHALL"), "OK");
-      EXPECT_EQ(client.CallPipeline({"MULTI", "PING", "EXEC"})[2], expected);
-    }
+  TestClient client = Connect(GetPrimary());
+  for (const auto& [keys, expected] : {std::pair("{b}absent", "[PONG]"), {"{b}absent b", "nil"}}) {
+    EXPECT_EQ(writer.Call("SET b 1"), "OK");
+    EXPECT_EQ(client.Call(fmt::format("WATCH {}", keys)), "OK");
+    EXPECT_EQ(writer.Call("FLUSHALL"), "OK");
+    EXPECT_EQ(client.CallPipeline({"MULTI", "PING", "EXEC"})[2], expected);
   }
 }
 

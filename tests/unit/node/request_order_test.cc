@@ -124,15 +124,13 @@ TEST_F(RequestOrderTest, WatchedBlockOnADeposedPrimaryIsAborted) {
   EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
 }
 
-TEST_F(RequestOrderTest, RetryOfAWatchedWriteOnAReplicaIsRedirected) {
+// A replica cannot log a watch.
+TEST_F(RequestOrderTest, WatchOnAReplicaIsRedirected) {
   TestClient client = Connect(GetReplica());
-  ASSERT_THAT(client.CallPipeline({"READONLY", "WATCH b"}), Each("OK"));
-  EXPECT_THAT(client.CallPipeline({"MULTI", "SET b 1", "EXEC"}),
-              ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_THAT(client.CallPipeline({"READONLY", "WATCH b"}), ElementsAre("OK", StartsWith("MOVED")));
   simulation_.RunFor(1s);
-  EXPECT_THAT(client.Call("WATCH b"), StartsWith("MOVED"));
-  simulation_.RunFor(1s);
-  EXPECT_EQ(client.Call("WATCH b"), "OK");
+  EXPECT_THAT(client.CallPipeline({"MULTI", "GET b", "EXEC"}),
+              ElementsAre("OK", "QUEUED", "[nil]"));
 }
 
 TEST_F(RequestOrderTest, WaitDoesNotCountADiscardedWrite) {
@@ -183,7 +181,7 @@ TEST_F(RequestOrderTest, StalledPipelineIsClosedWhenItsCopyBecomesPrimary) {
   reading_client.Send("GET b");
   ASSERT_EQ(replica_client.Call("READONLY"), "OK");
   replica_client.Send("APPEND b first");
-  simulation_.RunFor(1s);
+  simulation_.RunFor(kExpiredRefusalRetention + 2s);
   MovePrimary(replica);
   simulation_.RunFor(1s);
   for (TestClient* client : {&writing_client, &reading_client, &replica_client}) {
@@ -191,6 +189,19 @@ TEST_F(RequestOrderTest, StalledPipelineIsClosedWhenItsCopyBecomesPrimary) {
     EXPECT_EQ(client->Call("APPEND b second"), kClosed);
   }
   EXPECT_EQ(Connect(replica).Call("GET b"), "nil");
+}
+
+// A close could cross a request of a client with a stale slot map.
+TEST_F(RequestOrderTest, RecentlyRedirectedConnectionIsRedirectedOnceMoreAfterAPromotion) {
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  client.Send("APPEND b first");
+  simulation_.RunFor(1s);
+  MovePrimary(replica);
+  simulation_.RunFor(2 * kExpiredRefusalRetention);
+  client.Send("APPEND b second");
+  EXPECT_THAT(ReceiveReplies(client, 2), Each(StartsWith("MOVED")));
+  EXPECT_THAT(client.CallPipeline({"APPEND b first", "APPEND b second"}), ElementsAre("5", "11"));
 }
 
 TEST_F(RequestOrderTest, PromotionClosesNoOtherConnection) {
@@ -203,7 +214,7 @@ TEST_F(RequestOrderTest, PromotionClosesNoOtherConnection) {
   ASSERT_THAT(queuing_client.CallPipeline({"INCR b", "MULTI"}),
               ElementsAre(StartsWith("MOVED"), "OK"));
   ASSERT_THAT(busy_client.Call("INCR b"), StartsWith("MOVED"));
-  simulation_.RunFor(1s);
+  simulation_.RunFor(kExpiredRefusalRetention + 2s);
   ASSERT_EQ(busy_client.Call("PING"), "PONG");
   MovePrimary(replica);
   simulation_.RunFor(1s);
