@@ -41,12 +41,10 @@ still during a pause can serve for the rest of its lease afterwards.
 
 ## When the command does not wait
 
-It waits only if the primary and another voter are silent. A node whose host refuses the connection
-counts as stopped, because a new process needs etcd and learns of the recovery there. A firewall that
-rejects packets looks the same. The two primaries then overlap until the lease ends, or for good if
-the rejected nodes are most of the cluster. Always waiting would close that gap, but would also
-refuse every recovery of a three-node cluster until a disk is declared lost, although its processes
-are plainly gone.
+It waits only if the primary and another voter are silent. A node with a loopback address whose port
+is free counts as stopped, because a new process needs etcd and learns of the recovery there. At
+first any refused connection counted, which
+[gave two primaries behind a firewall](bug-343-rejected-connection-taken-for-a-stopped-node.md).
 
 The command also refuses while a reachable member hears the primary.
 

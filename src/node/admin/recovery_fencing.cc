@@ -48,10 +48,10 @@ Task<> VisitNodes(NodeLoop& loop, const ClusterView& view, auto visit) {
 
 // A process that starts later needs etcd, and so learns of the recovery.
 Task<bool> IsStopped(NodeLoop& loop, const NodeRecord& node) {
-  const auto is_refused = [&]() -> Task<Result<bool>> {
-    co_return co_await loop.runtime.network().IsConnectionRefused(node.seed_endpoint);
+  const auto is_port_unused = [&]() -> Task<Result<bool>> {
+    co_return co_await loop.runtime.network().IsPortUnused(node.seed_endpoint);
   };
-  co_return (co_await WithTimeout(loop.runtime, kRequestTimeout, is_refused())).value_or(false);
+  co_return (co_await WithTimeout(loop.runtime, kRequestTimeout, is_port_unused())).value_or(false);
 }
 
 bool IsDeclaredLost(const ShardRecord& shard, const NodeRecord& node) {

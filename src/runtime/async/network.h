@@ -86,8 +86,9 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) = 0;
   // Has no timeout of its own.
   virtual Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) = 0;
-  // Whether the host answers that nothing listens on the port. Has no timeout of its own.
-  virtual Task<bool> IsConnectionRefused(Endpoint endpoint) = 0;
+  // True only if it is certain that no process listens at `endpoint`. A refused connection is no
+  // proof, because a firewall may have sent the refusal. Has no timeout of its own.
+  virtual Task<bool> IsPortUnused(Endpoint endpoint) = 0;
 };
 
 }  // namespace pinkv

@@ -205,17 +205,14 @@ Task<Result<std::unique_ptr<Socket>>> PosixNetwork::Connect(Endpoint endpoint) {
   co_return MakeSystemError(ErrorCode::kUnavailable, error, "connect to", endpoint.ToString());
 }
 
-Task<bool> PosixNetwork::IsConnectionRefused(Endpoint endpoint) {
+Task<bool> PosixNetwork::IsPortUnused(Endpoint endpoint) {
+  if (!IsLoopbackHost(endpoint.host)) co_return false;
   const auto addresses = co_await ResolveWithCache(executor_, endpoint);
   if (!addresses) co_return false;
-  for (const SocketAddress& address : *addresses) {
-    const FileDescriptor descriptor = CreateSocket(address);
-    if (!descriptor.is_valid() ||
-        co_await ConnectDescriptor(descriptor.get(), address) != ECONNREFUSED) {
-      co_return false;
-    }
-  }
-  co_return true;
+  // Listen uses the first address too. With SO_REUSEADDR, this socket does not make it fail.
+  const SocketAddress& address = addresses->front();
+  const FileDescriptor descriptor = CreateSocket(address);
+  co_return descriptor.is_valid() && bind(descriptor.get(), address.get(), address.size) == 0;
 }
 
 Task<int> PosixNetwork::ConnectDescriptor(int descriptor, const SocketAddress& address) {

@@ -31,7 +31,8 @@ class PosixNetwork : public Network {
   Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) final;
   // Tries each address of `endpoint.host` in turn.
   Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) final;
-  Task<bool> IsConnectionRefused(Endpoint endpoint) final;
+  // Only the local kernel can prove that, so it is false unless `endpoint.host` is loopback.
+  Task<bool> IsPortUnused(Endpoint endpoint) final;
 
  protected:
   Executor& executor() { return executor_; }

@@ -90,7 +90,7 @@ Task<Result<std::unique_ptr<Socket>>> TcpStack::Connect(Endpoint endpoint) {
                       endpoint.ToString());
 }
 
-Task<bool> TcpStack::IsConnectionRefused(Endpoint endpoint) {
+Task<bool> TcpStack::IsPortUnused(Endpoint endpoint) {
   co_return network_.FindServer(endpoint.host, endpoint.port) != nullptr &&
       !co_await Connect(endpoint);
 }

@@ -25,7 +25,8 @@ class TcpStack final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const Endpoint& endpoint) override;
   // "localhost" and "127.0.0.1" mean this host, unless a machine has that name.
   Task<Result<std::unique_ptr<Socket>>> Connect(Endpoint endpoint) override;
-  Task<bool> IsConnectionRefused(Endpoint endpoint) override;
+  // No simulated firewall refuses connections, so this works for every host, as for loopback.
+  Task<bool> IsPortUnused(Endpoint endpoint) override;
 
   const std::string& host() const { return host_; }
   uint64_t sent_bytes() const { return sent_bytes_; }

@@ -25,6 +25,21 @@ TEST_P(NetworkContractTest, ReportsPeerEndpoints) {
             endpoint);
 }
 
+TEST_P(NetworkContractTest, PortIsUnusedOnceItsListenerIsClosed) {
+  EXPECT_FALSE(RunTask(network.IsPortUnused(endpoint)));
+  listener.reset();
+  EXPECT_TRUE(RunTask(network.IsPortUnused(endpoint)));
+  EXPECT_TRUE(network.Listen(endpoint));
+}
+
+TEST_P(NetworkContractTest, RefusalAtAnotherAddressThanLoopbackProvesNoUnusedPort) {
+  listener.reset();
+  // Linux refuses this connection at once, as a firewall would for a remote address.
+  const Endpoint other{"0.0.0.0", endpoint.port};
+  ASSERT_FALSE(RunTask(network.Connect(other)));
+  EXPECT_FALSE(RunTask(network.IsPortUnused(other)));
+}
+
 TEST_P(NetworkContractTest, PreservesOrderOfCopiedAndReferencedBytes) {
   const std::string expected = MakeRandomBytes(24 * kMiB);
   const Buffer source = Buffer::CopyPadded(expected);
