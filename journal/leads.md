@@ -38,6 +38,8 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | A range by name over unequal scores gives other members than Valkey | Bug 145, fixed for members outside the range. Valkey leaves the rest unspecified. |
 | A shard is added during a clock jump | Bug 265, fixed |
 | A full disk keeps a node's saved records, and so its export, outdated | Bug 266, fixed. Outdated primaries and voters alone lost nothing in three runs with all disks full, because the first election waits for every exported copy. |
+| `recover-shard` does not wait if only the primary is silent. A reachable voter that is cut off from etcd, and regains its link to that primary afterwards, could serve with it while another copy is the survivor. | By reading, not run. It also takes a restarted third voter. Announcing every recovery, and waiting until each reachable voter knows it, would close it. |
+| A dry run of `recover-shard` from an earlier partition in the same epoch accepts a later loss, if another copy with a longer log is chosen | By reading, not run. The choice has no time limit. |
 
 ## Crash, hang or stall
 

@@ -196,6 +196,18 @@ bool HasNeverServed(const SelectedRecords& records, const ShardRecord& shard,
   return unverified_nodes.size() < 2;
 }
 
+// The saved records may be older than the cluster's initial shards.
+void AddUnsavedInitialShards(SelectedRecords& records, std::span<const NodeExport> exports,
+                             std::span<const std::string> missing_nodes) {
+  const ClusterRecord& cluster = records.view.cluster.value();
+  for (ShardId id{cluster.created_shard_count}; id.value < cluster.initial_shard_count;
+       ++id.value) {
+    if (!HasNeverServed(records, {.id = id}, exports, missing_nodes)) {
+      records.view.shards[id].record.id = id;
+    }
+  }
+}
+
 // The highest epoch that the exports show for `shard`.
 Epoch FindHighestEpoch(const SelectedRecords& records, const ShardRecord& shard,
                        std::span<const NodeExport> exports) {
@@ -318,7 +330,7 @@ Result<ShardAssessment> AssessShard(const SelectedRecords& records, ShardRecord 
   } else if (missing.may_lose_writes &&
              !(missing.nodes.empty() && shard.has_only_incomplete_voters)) {
     add_loss(kMissingCopies, missing.nodes);
-  } else if (shard.has_only_incomplete_voters) {
+  } else if (shard.has_only_incomplete_voters || shard.record.members.empty()) {
     add_loss(kIncompleteCopies, {});
   }
   if (!diverged_nodes.empty()) add_loss(kDivergedCopies, diverged_nodes);
@@ -351,6 +363,7 @@ Result<Assessment> AssessExports(std::vector<NodeExport>& exports,
   Assessment assessment;
   ASSIGN_OR_RETURN(assessment.records, SelectRecords(exports, missing_nodes));
   AddUnsavedPlacements(assessment.records.view, exports, missing_nodes);
+  AddUnsavedInitialShards(assessment.records, exports, missing_nodes);
   for (const auto& [id, saved] : assessment.records.view.shards) {
     ASSIGN_OR_RETURN(ShardAssessment shard,
                      AssessShard(assessment.records, saved.record, exports, missing_nodes));

@@ -118,6 +118,32 @@ TEST(RebuildTest, UnsavedPlacementWithTwoMissingNodesIsALoss) {
   EXPECT_THAT(nodes.error().message, HasSubstr("on b and c are missing"));
 }
 
+TEST(RebuildTest, ShardThatMayHaveServedSinceTheLastSaveIsALoss) {
+  for (const uint32_t created_shard_count : {0, 1}) {
+    ClusterRecord cluster;
+    cluster.initial_shard_count = 1;
+    cluster.created_shard_count = created_shard_count;
+    std::vector<MetadataEntry> records = {{GetRecordKey(cluster), EncodeRecord(cluster), 1}};
+    for (const char* name : {"a", "b", "c"}) {
+      const NodeRecord node{.name = name, .seed_endpoint = {name, 7000}};
+      records.push_back({GetRecordKey(node), EncodeRecord(node), 2});
+    }
+    const ShardRecord shard{.id = kShard};
+    if (created_shard_count > 0) records.push_back({GetRecordKey(shard), EncodeRecord(shard), 3});
+    std::vector<NodeExport> exports = {{"a", {}, records, std::vector<ShardId>{}}};
+
+    const std::vector<std::string> missing_nodes = {"b", "c"};
+    EXPECT_FALSE(RebuildMetadata(exports, missing_nodes));
+    EXPECT_FALSE(RebuildMetadata(exports, {}));
+    const auto writes = RebuildMetadata(exports, missing_nodes, /*accepts_data_loss=*/true);
+    EXPECT_NE(MakeView(ConvertWrites(writes.value())).shards.at(kShard).record.epoch, Epoch{});
+
+    // One node alone cannot have served it.
+    exports.push_back({"b", {}, records, std::vector<ShardId>{}});
+    EXPECT_TRUE(RebuildMetadata(exports, std::vector<std::string>{"c"}));
+  }
+}
+
 // The saved records show kShard before its first election, and a, b and c export an empty copy.
 class IncompleteCopiesTest : public testing::Test {
  protected:
