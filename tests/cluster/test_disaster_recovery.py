@@ -233,6 +233,7 @@ def test_unreadable_last_copy_of_one_shard_does_not_block_another(start_cluster)
     assert cluster.find_shard(compute_slot("key")) == 1
     cluster.create_client().execute_command("SET", "key", "value")
     cluster.run_admin_command("verify")  # Every copy has the write.
+    read_saved_records(cluster)  # With older records, the dry run words the loss differently.
     cluster.stop_cluster()
     for path in (cluster.directory / "n1").glob("shard-0-*/manifest*"):
         path.write_bytes(bytes(path.stat().st_size))
