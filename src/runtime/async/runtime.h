@@ -1,8 +1,8 @@
 // Everything nondeterministic that one event loop can use: time, randomness, disk and network.
 //
-// Code above src/runtime reaches the operating system only through a Runtime, so the simulator can run
-// it from a seed. For the same reason, behavior never depends on pointer values or on the iteration
-// order of an Abseil hash container.
+// Code above src/runtime reaches the operating system only through a Runtime, so the simulator can
+// run it from a seed. For the same reason, behavior never depends on pointer values or on the
+// iteration order of an Abseil hash container.
 #pragma once
 
 #include <cstdint>
