@@ -68,7 +68,7 @@ struct NodeRecord {
   bool is_disk_low = false;     // New copies go to other nodes where zones allow.
   bool is_disk_full = false;    // Only the space that its copies reserve is free.
   std::string secret_proof;     // See admin/secret_proof.h. Releases before 0.3 wrote none.
-  bool is_disk_failed = false;  // Its copies move away. See node/disk_tester.h.
+  bool is_disk_failed = false;  // Its copies move away. See supervision/disk_tester.h.
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
   // The copies on the disk that an operator has declared lost. See admin/disk_loss.h.
   std::vector<CopyId> lost_copies{};
@@ -206,7 +206,7 @@ struct PlacementRecord {
   ShardId id;
   std::vector<std::string> nodes;
   std::optional<PrimaryRequest> primary_request;
-  uint64_t primary_load = 0;  // Written by the primary. See replication/load_publisher.h.
+  uint64_t primary_load = 0;  // Written by the primary. See election/load_publisher.h.
   // The primary of this epoch is where `pinkv failover` put it, or on the same node. Only
   // `primary-spread-delay` lets the planner move it.
   Epoch pinned_epoch;

@@ -1,5 +1,5 @@
 // Shows another node that this copy is current and that all of its files are readable, so that the
-// node may delete an older copy. See node/retained_copies.h.
+// node may delete an older copy. See supervision/retained_copies.h.
 #pragma once
 
 #include <map>

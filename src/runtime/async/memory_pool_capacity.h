@@ -1,4 +1,4 @@
-// Configuration of the per-thread free lists in io/memory_pool.h.
+// Configuration of the per-thread free lists in memory_pool.h.
 #pragma once
 
 #include <cstddef>

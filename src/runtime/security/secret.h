@@ -21,7 +21,7 @@ class Secret {
   static constexpr size_t kMaxValueBytes = 512;
 
   Secret() = default;
-  // One value per line of `text`. Fails on a line that is ambiguous: see io/secret_text.h.
+  // One value per line of `text`. Fails on a line that is ambiguous: see secret_text.h.
   static Result<Secret> Parse(std::string_view text, size_t min_value_bytes = 1);
   // Parses the file at `path`, or, if `path` is empty, `environment_variable`. The secret is empty
   // if that is not set either. A variable of one line is the value exactly. Blocks.

@@ -1,6 +1,6 @@
 // The time that a copy's machine and its peers agree on. See journal/clock-jumps.md.
 //
-// It is the wall clock plus a correction, which replication/clock_monitor.h measures. A step of the
+// It is the wall clock plus a correction, which clock/clock_monitor.h measures. A step of the
 // wall clock against the monotonic one, or a long pause, is a discontinuity: there is no agreed
 // time until it is confirmed again. After a step the correction remains as an extrapolation. A
 // pause cannot be told from a jump of both clocks, so it leaves none that could confirm a time.
