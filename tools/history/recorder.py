@@ -29,7 +29,7 @@ _OBJECT_KINDS = (
     ("sequence", SequenceWorkload, 3, 16),  # Written by the clients with the shortest timeouts.
     ("register", RegisterWorkload, 6, 1),
     ("leaderboard", LeaderboardWorkload, 4, 1),
-    ("transaction", TransactionWorkload, 3, 1),
+    ("transaction", TransactionWorkload, 4, 1),  # The first is never watched.
     ("expiry", ExpiryWorkload, 2, 1),
     ("scan", ScanWorkload, 1, 1),
     ("ttl", TtlWorkload, 2, 1),

@@ -143,7 +143,10 @@ class TransactionWorkload(VersionedWorkload):
         commands = [self._choose_write() for _ in range(self._generator.randint(1, 4))]
         transaction = self._make_write_transaction(commands)
         watched_version = None
-        match self._generator.choice(("MULTI", "EVAL", "WATCH")):
+        # A watch that a move abandons aborts its object's plain blocks for a minute.
+        is_watched = not self.object_name.endswith("-0")
+        methods = ("MULTI", "EVAL", "WATCH") if is_watched else ("MULTI", "EVAL")
+        match self._generator.choice(methods):
             case "MULTI":
                 response = self._client.send_transaction(self._key, False, transaction)
             case "EVAL":

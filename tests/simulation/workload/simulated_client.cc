@@ -229,7 +229,10 @@ Task<Status> SimulatedClient::CompleteRequests(std::span<const ClientRequest>& r
     const bool is_array = is_multi || request.is_script;
     PINKV_CHECK(!is_array || reply.size() == completions.size(), "{} commands replied {}",
                 completions.size(), reply.ToString());
-    if (!watched_key.empty()) traffic_.watched_keys().extract(watched_key);
+    // No reply waits for the record that ends a watch, so a fault can lose it.
+    if (!watched_key.empty() && !traffic_.options().allows_errors) {
+      traffic_.watched_keys().extract(watched_key);
+    }
     counters.script_count += request.is_script;
     counters.executed_count += completions.size();
     if (is_on_replica_) counters.replica_read_count += completions.size();

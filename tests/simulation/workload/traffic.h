@@ -46,7 +46,7 @@ class Traffic {
   const TrafficOptions& options() const { return options_; }
   const std::vector<HashTag>& hash_tags() const { return hash_tags_; }
   TrafficCounters& counters() { return counters_; }
-  // The key of each WATCH whose block has not run on its connection. Only such a watch can abort a
+  // The key of each WATCH that is not known to have ended. Only such a watch can abort a
   // block of another connection.
   std::multiset<std::string>& watched_keys() { return watched_keys_; }
   // While false, the clients that would read from replicas read from the primaries.
