@@ -101,7 +101,7 @@ def test_primary_with_a_wrong_clock_keeps_carts_and_hands_over(start_cluster, of
     assert client.execute_command("GET", "cart") == b"items"
 
 
-def test_two_voters_that_start_with_different_clocks_ask_etcd(start_cluster):
+def test_two_voters_that_start_with_different_clocks_wait_for_a_third_node(start_cluster):
     cluster = start_cluster(shard_count=1)
     clocks = ShiftedClocks(cluster)
     cluster.create_client().execute_command("SET", "cart", "items", "EX", 30 * DAY_SECONDS)
@@ -114,7 +114,19 @@ def test_two_voters_that_start_with_different_clocks_ask_etcd(start_cluster):
         cluster.kill_node(name)
     clocks.set_offset(primary, JUMP_SECONDS)
     clocks.start_nodes([primary, replica])
-    wait_until(lambda: ("wrong_clock", primary) in list_conditions(cluster), "etcd decides")
+
+    def execute_on_primary(*command):
+        with Connection(cluster.get_primary(0)["address"]) as connection:
+            return connection.execute_pipeline([command])[0]
+
+    wait_until(lambda: cluster.get_copies(0, "primary"), "the shard has a primary")
+    wait_until(lambda: execute_on_primary("SET", "plain", 1) == "OK", "the shard serves")
+    assert "TRYAGAIN" in str(execute_on_primary("SET", "session", 1, "EX", 60))
+    reply = execute_on_primary("GET", "cart")
+    assert reply == b"items" or "TRYAGAIN" in str(reply)
+
+    clocks.start_nodes([lost_replica])
+    wait_until(lambda: ("wrong_clock", primary) in list_conditions(cluster), "the third decides")
     client = cluster.create_client()
     assert client.execute_command("GET", "cart") == b"items"
     check_new_deadlines(client)
