@@ -26,7 +26,7 @@ Status OwnershipLog::Append(absl::FunctionRef<ShardChange(Ownership&)> transitio
     pending_.state.ownership_version = previous_version + 1;
     change.migration_state = Encode(pending_.state);
   }
-  context_.store.AppendShardChange(std::move(change));
+  context_.store.AppendShardChange(change);
   ++append_count_;
   return {};
 }

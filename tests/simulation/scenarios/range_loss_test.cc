@@ -197,7 +197,7 @@ class RangeLossScenario : public Scenario {
     return copy_nodes;
   }
 
-  Status RunBackup(std::string directory = "/backup") {
+  Status RunBackup(const std::string& directory = "/backup") {
     BackupProgress progress;
     return simulation().RunTask(client_machine(), CreateBackup(access_, directory, progress),
                                 10min);
