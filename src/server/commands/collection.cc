@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "server/commands/handler_support.h"
+#include "server/commands/rank_scan.h"
 #include "storage/range/range_index.h"
 #include "storage/store/rank_removal.h"
 
@@ -12,23 +13,6 @@ namespace pinkv {
 namespace {
 
 constexpr size_t kPrefetchedNameCount = 32;
-
-// Divides a scan of the range index into steps of about 100 microseconds.
-class ScanStep {
- public:
-  // Returns whether the step has room for another member.
-  bool AddMember(const CollectionMember& member) {
-    cost_ += kCostPerMember + member.name.size() + member.value.size();
-    return !is_full();
-  }
-  bool is_full() const { return cost_ >= 1024 * kCostPerMember; }
-
- private:
-  // In units of the time to copy one byte.
-  static constexpr size_t kCostPerMember = 256;
-
-  size_t cost_ = 0;
-};
 
 double RemoveNegativeZero(double score) { return score + 0.0; }
 
@@ -39,13 +23,6 @@ std::optional<CollectionMember> MakeScoredMember(std::string_view name,
 }
 
 }  // namespace
-
-RankRange RankRange::Slice(Direction direction, uint64_t offset, uint64_t count) const {
-  offset = std::min(offset, size());
-  count = std::min(count, size() - offset);
-  const uint64_t first = direction == Direction::kAscending ? begin + offset : end - offset - count;
-  return {first, first + count};
-}
 
 ReadyOrTask<Status> Collection::Open() {
   is_key_modified_ = false;
@@ -160,43 +137,20 @@ void Collection::ScanInlineRanks(RankRange range, Direction direction, Visitor v
 }
 
 Task<Status> Collection::ScanIndexedRanks(RankRange range, Direction direction, Visitor visit) {
-  RangeIndex& index = transaction_.range_index();
-  const bool is_ascending = direction == Direction::kAscending;
-  const bool uses_scores = is_sorted() && !uses_field_order_;
-  ScanStep step;
-  range::RankedKey next_hint;
-  const auto visit_member = [&](const CollectionMember& member) {
-    is_ascending ? ++range.begin : --range.end;
-    const bool has_room = step.AddMember(member);
-    if (!has_room) {
-      next_hint.key = uses_scores ? range::ScoreKey(member.score, member.name).view()
-                                  : range::FieldKey(member.name).view();
-      if (is_ascending) next_hint.key.push_back('\0');
-      next_hint.rank = is_ascending ? range.begin : range.end;
-    }
-    if (!visit(member)) range = {};
-    return range.size() > 0 && has_room;
+  const auto scan_space = [&](KeySpaceId space, auto visit_entry) {
+    return ScanRanksInSteps(transaction_, {index_key_, space}, range, direction,
+                            std::exchange(scan_hints_, {}), visit_entry);
   };
-  const auto visit_score = [&](std::string_view name, double score) {
-    return visit_member({.name = name, .score = score});
-  };
-  const auto visit_field = [&](std::string_view name, std::string_view value) {
-    return visit_member(DecodeField(name, value));
-  };
-  for (auto hints = std::exchange(scan_hints_, {});; step = {}, hints = {next_hint}) {
-    const uint64_t rank = is_ascending ? range.begin : range.end - 1;
-    Task<Status> scan = uses_scores
-                            ? index.ScanScores(index_key_, rank, direction, visit_score, hints)
-                            : index.ScanFields(index_key_, rank, direction, visit_field, hints);
-    CO_RETURN_IF_ERROR(co_await scan);
-    if (range.size() == 0) co_return {};
-    co_await transaction_.runtime().Yield();
-    CO_RETURN_IF_ERROR(transaction_.CheckCanCommit());
-    if (!step.is_full()) {
-      co_return MakeError(ErrorCode::kInternal, "collection {} has no members at ranks [{}, {})",
-                          info_.collection, range.begin, range.end);
-    }
+  if (is_sorted() && !uses_field_order_) {
+    return scan_space(KeySpaceId::kByScore, [visit](std::string_view key, std::string_view) {
+      return visit(
+          {.name = range::ScoreKey::DecodeMember(key), .score = range::ScoreKey::DecodeScore(key)});
+    });
   }
+  return scan_space(KeySpaceId::kByField,
+                    [this, visit](std::string_view key, std::string_view value) {
+                      return visit(DecodeField(range::FieldKey::DecodeMember(key), value));
+                    });
 }
 
 Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t count, Visitor visit) {
@@ -221,7 +175,7 @@ Task<Result<uint64_t>> Collection::ScanFromCursor(uint64_t cursor, uint64_t coun
     const CollectionMember member =
         value ? DecodeField(name, *value) : CollectionMember{.name = name};
     last_hash = hash;
-    step.AddMember(member);
+    step.AddEntry(member.name.size() + member.value.size());
     if (!value) return true;
     ++visited_count;
     return visit(member);

@@ -14,22 +14,12 @@
 #include <string>
 
 #include "server/commands/inline_collection.h"
+#include "server/commands/rank_range.h"
 #include "server/commands/ready_or_task.h"
 #include "storage/range/entry.h"
 #include "storage/store/transaction.h"
 
 namespace pinkv {
-
-// The ranks [begin, end). A sorted set is ranked in ScoreOrder; other types have an unspecified
-// order, which holds until the next edit.
-struct RankRange {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-
-  uint64_t size() const { return end - begin; }
-  // In `direction`: skips up to `offset` ranks, then takes up to `count`.
-  RankRange Slice(Direction direction, uint64_t offset, uint64_t count) const;
-};
 
 class Collection {
  public:

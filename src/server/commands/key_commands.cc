@@ -1,6 +1,7 @@
 // Commands on keys of any type.
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
+#include "server/commands/key_space.h"
 #include "server/commands/member_list.h"
 #include "server/commands/scan_options.h"
 #include "server/resp/numbers.h"
@@ -79,6 +80,8 @@ Result<bool> ParseCopyOptions(Arguments options) {
 }
 
 Task<Status> CopyIndexedCollection(CommandContext& context, KeyInfo info) {
+  if (HasOpaqueKeySpaces(info.type))
+    co_return co_await CopyKeySpaces(context, info, context.keys[1]);
   Collection source(context.transaction, context.keys[0], info.type);
   CO_RETURN_IF_ERROR(co_await source.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await source.CountMembers());
@@ -190,6 +193,9 @@ Task<Status> HandleMemoryUsage(CommandContext& context) {
     CO_ASSIGN_OR_RETURN(const auto string,
                         co_await PagedString::Open(transaction, info->collection));
     value_bytes = string.size();
+  } else if (info->collection.value != 0 && HasOpaqueKeySpaces(info->type)) {
+    CO_ASSIGN_OR_RETURN(value_bytes,
+                        co_await EstimateKeySpaceBytes(transaction, *info, sample_count));
   } else if (info->collection.value != 0) {
     CO_ASSIGN_OR_RETURN(value_bytes,
                         co_await EstimateMemberBytes(context, info->type, sample_count));

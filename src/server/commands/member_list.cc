@@ -9,7 +9,6 @@ namespace {
 
 // Of the tree in which the caller deduplicates or sorts the members.
 constexpr uint64_t kTreeEntryBytes = 56;
-constexpr uint64_t kBatchBytes = 48 * kKiB;
 // Leaves room for the other commands of a transaction.
 constexpr uint64_t kMaxInPlaceRemovalCount = kMaxTransactionMemberCount / 8 * 7;
 // The log record of a new member of a sorted set, without its name.
@@ -87,7 +86,7 @@ bool MemberList::Add(const CollectionMember& member) {
 
 Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& batch) {
   const auto add = [&](const CollectionMember& member) {
-    return batch.Add(member) && batch.size_bytes() < kBatchBytes;
+    return batch.Add(member) && batch.size_bytes() < kMemberBatchBytes;
   };
   CO_RETURN_IF_ERROR(co_await collection.ScanRanks(range, Direction::kAscending, add));
   CO_RETURN_IF_ERROR(batch.CheckSize());

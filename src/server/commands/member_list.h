@@ -11,6 +11,8 @@
 namespace pinkv {
 
 inline constexpr uint64_t kMaxIntermediateBytes = 256 * kMiB;
+// A batch ends with the member that reaches this size.
+inline constexpr uint64_t kMemberBatchBytes = 48 * kKiB;
 
 // Owns the members' bytes. Growth never moves a member.
 class MemberList {
