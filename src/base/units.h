@@ -25,4 +25,8 @@ constexpr uint64_t AlignUp(uint64_t value, uint64_t alignment) {
   return AlignDown(value + alignment - 1, alignment);
 }
 
+inline double ToFractionalSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 }  // namespace pinkv

@@ -3,6 +3,7 @@
 import math
 import subprocess
 
+from benchmarks.fleet.counters import parse_metrics
 from benchmarks.fleet.measurements import (
     LatencyLimits,
     Measurements,
@@ -10,6 +11,7 @@ from benchmarks.fleet.measurements import (
     merge_shard_latencies,
 )
 from benchmarks.fleet.phases import count_replacement_bytes
+from benchmarks.fleet.time_report import compute_stage_ms, find_transfer_span, format_time_report
 from harness import REPOSITORY_ROOT
 
 
@@ -33,6 +35,34 @@ def test_moves_under_the_fleet_load_lose_no_write(build, tmp_path):
     ):
         assert result.stdout.count(f"pass  {gate}") == count, result.stdout + result.stderr
     assert result.stdout.count("the replacement runs at") == 1, result.stdout
+
+    [load_path], [trial_path] = (tmp_path.glob(f"*-{name}.json.gz") for name in ("load", 50))
+    assert "| load | 4 | 0 |" in format_time_report(Measurements.load_file(load_path))
+    report = format_time_report(Measurements.load_file(trial_path))
+    assert "| sync | 4 | 0 |" in report, report
+    assert report.count("| Fastest half |") == 4, report
+
+
+def test_metrics_are_summed_over_shards_and_families():
+    text = """
+pinkv_copy_commands_total{shard="0",family="hash",access="write"} 30
+pinkv_copy_commands_total{shard="1",family="string",access="write"} 10
+pinkv_copy_commands_total{shard="1",family="server",access="write"} 5
+pinkv_copy_request_stage_seconds_total{shard="0",access="write",stage="commit"} 0.1
+pinkv_log_write_seconds_bucket{le="0.004"} 6
+pinkv_log_write_seconds_bucket{le="0.008"} 7
+"""
+    metrics = parse_metrics(text)
+
+    assert compute_stage_ms(metrics, "write", "commit") == 2.5
+    assert metrics["log_write_seconds_bucket"] == 7
+
+
+def test_transfer_span_excludes_the_wait_before_and_after_it():
+    usage = [(at, {"move_done_bytes/7": count}) for at, count in enumerate([0, 0, 5, 9, 9, 0])]
+
+    assert find_transfer_span(usage, "7") == (1, 3)
+    assert find_transfer_span(usage, "8") is None
 
 
 def test_replacement_gate_counts_no_concurrent_move():

@@ -11,6 +11,8 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from harness import Connection, compute_slot, wait_until
 
 ALERT_RULES = Path(__file__).parents[2] / "packaging" / "alerts.yml"
@@ -84,6 +86,15 @@ def test_metrics_are_valid_and_cover_the_alert_rules(start_cluster):
     samples = dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
     assert float(samples['pinkv_copy_requests_total{shard="0"}']) >= 50
     assert float(samples['pinkv_copy_commit_wait_seconds_count{shard="0"}']) >= 50
+    assert float(samples["pinkv_log_write_seconds_count{}"]) >= 50
+
+    def sum_samples(pattern):
+        return sum(float(value) for name, value in samples.items() if re.search(pattern, name))
+
+    request_seconds = sum_samples(r'duration_seconds_sum.*"0".*"string",access="write"')
+    stage_seconds = sum_samples(r'stage_seconds_total.*"0",access="write"')
+    assert stage_seconds == pytest.approx(request_seconds, rel=0.01)
+    assert sum_samples(r'stage_seconds_total.*"0",access="write",stage="commit"') > 0
 
 
 def test_health_reports_a_primary_without_quorum(cluster):

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/membership/timeouts.h"
-#include "runtime/pacing/rate_controller.h"
 
 namespace pinkv {
 namespace {

@@ -34,10 +34,16 @@ class MetricWriter {
               ? "+Inf"
               : fmt::to_string(LatencyHistogram::GetUpperBound(bucket) / 1.0s);
       count += counts[bucket];
-      AddSample(family, name + "_bucket", fmt::format("{},le=\"{}\"", labels, bound), count);
+      AddSample(family, name + "_bucket",
+                fmt::format("{}{}le=\"{}\"", labels, labels.empty() ? "" : ",", bound), count);
     }
     AddSample(family, name + "_sum", labels, sum_seconds);
     AddSample(family, name + "_count", labels, count);
+  }
+
+  void AddHistogram(const std::string& name, std::string_view help, std::string_view labels,
+                    const LatencyHistogram& histogram) {
+    AddHistogram(name, help, labels, histogram.counts, ToFractionalSeconds(histogram.sum));
   }
 
   // A metric that is described even if it has no sample. `samples` are values by label set.
@@ -100,6 +106,34 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
                     static_cast<double>(resources.activity.cpu_time_per_core_us) / 1e6);
 }
 
+void AddPacingMetrics(MetricWriter& writer, const PacingStatistics& pacing) {
+  writer.AddHistogram("log_write_seconds", "Durable writes to the logs.", "", pacing.log_writes);
+  writer.AddHistogram(
+      "log_round_trip_seconds",
+      "Round trips of the log streams that clients waited for, without disk writes.", "",
+      pacing.round_trips);
+  for (const PacingStatistics::Queue& queue : pacing.queues) {
+    const std::string label = fmt::format(R"(work="{}")", queue.name);
+    writer.AddCounter("background_bytes_total", "Bytes that background work was charged.", label,
+                      queue.byte_count);
+    for (size_t index = 0; index < kRateLimitNames.size(); ++index) {
+      if (index > 0 && queue.limited_seconds[index] == 0) continue;
+      writer.AddCounter(
+          "background_limited_seconds_total",
+          "Time in which background work has used all of the rate that a limit allows.",
+          fmt::format(R"({},limit="{}")", label, kRateLimitNames[index]),
+          queue.limited_seconds[index]);
+    }
+  }
+  for (const auto& [resource, rate] : {std::pair("disk", pacing.disk_rate),
+                                       {"incoming", pacing.incoming_rate},
+                                       {"outgoing", pacing.outgoing_rate}}) {
+    writer.AddGauge("background_limit_bytes_per_second",
+                    "The rate that background work may use; 0 without a limit.",
+                    fmt::format(R"(resource="{}")", resource), rate.value_or(0));
+  }
+}
+
 void AddRequestMetrics(MetricWriter& writer, const CopyActivity& copy, const std::string& shard) {
   // The series of these start at 0, so that rate() sees the first error.
   constexpr std::string_view kCommonCodes[] = {"ERR", "TRYAGAIN", "CLUSTERDOWN",
@@ -126,6 +160,15 @@ void AddRequestMetrics(MetricWriter& writer, const CopyActivity& copy, const std
     writer.AddHistogram("copy_request_duration_seconds",
                         "From a request's arrival to its reply, estimated from a sample.", labels,
                         counts, activity.latencies.sum_seconds);
+  }
+  for (const auto& [access, stage_seconds] : copy.stage_seconds) {
+    for (size_t index = 0; index < stage_seconds.size(); ++index) {
+      writer.AddCounter(
+          "copy_request_stage_seconds_total",
+          "Time of the requests in each stage, estimated from a sample.",
+          fmt::format(R"({},access="{}",stage="{}")", shard, access, kRequestStageNames[index]),
+          stage_seconds[index]);
+    }
   }
 }
 
@@ -195,8 +238,7 @@ void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {
                     store.checkpoint_count);
   writer.AddCounter("copy_requests_total", "Client requests.", shard, copy.request_count);
   writer.AddHistogram("copy_commit_wait_seconds", "Waits of replies for a commit or confirmation.",
-                      shard, copy.commit_waits.counts,
-                      std::chrono::duration<double>(copy.commit_waits.sum).count());
+                      shard, copy.commit_waits);
   if (!copy.is_primary) return;
   if (copy.archive) AddArchiveMetrics(writer, *copy.archive, shard);
   writer.AddGauge(
@@ -229,6 +271,7 @@ std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
                           const NodeResources& resources) {
   MetricWriter writer;
   AddNodeMetrics(writer, report, resources);
+  AddPacingMetrics(writer, resources.pacing);
   AddConditionMetrics(writer, report, resources);
   writer.AddFamily("archive_end_timestamp_seconds", "gauge", kArchiveEndHelp, {});
   for (const CopyReport& copy : report.copies) AddCopyMetrics(writer, copy);

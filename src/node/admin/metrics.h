@@ -6,6 +6,7 @@
 
 #include "node/admin/node_activity.h"
 #include "node/admin/node_report.h"
+#include "runtime/pacing/pacing_statistics.h"
 
 namespace pinkv {
 
@@ -16,6 +17,7 @@ struct NodeResources {
   std::map<std::string, uint64_t> unhealthy_counts;  // By condition name.
   double cold_read_cap = 0;
   NodeActivity activity;
+  PacingStatistics pacing;
 };
 
 std::string FormatMetrics(const NodeReport& report, const ClusterView& view,

@@ -1,5 +1,7 @@
 #include "node/admin/node_activity.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "node/loops/node_loop.h"
@@ -50,6 +52,9 @@ CopyActivity DescribeCopy(const ClientPort& port) {
     activity.request_count += statistics.call_count;
     activity.write_count += family.access == "write" ? statistics.call_count : 0;
     activity.latencies.Merge(statistics.latencies);
+    StageSeconds& stage_seconds = activity.stage_seconds[family.access];
+    std::ranges::transform(stage_seconds, statistics.stage_seconds, stage_seconds.begin(),
+                           std::plus());
   }
   for (size_t index = 0; index < kErrorCodes.size(); ++index) {
     if (kErrorCodes[index] != "MOVED") activity.error_count += activity.error_counts[index];

@@ -40,6 +40,8 @@ struct CopyActivity {
 
   // Not in the JSON form.
   std::map<CommandFamily, FamilyActivity> families;
+  std::map<std::string_view, StageSeconds>
+      stage_seconds;  // By access, without the family "server".
   ErrorCounts error_counts{};
   StorageCounters storage;
   uint64_t cold_read_count = 0;

@@ -2,7 +2,6 @@
 // stay below an IOPS cap.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -11,12 +10,11 @@
 
 #include "runtime/async/runtime.h"
 #include "runtime/pacing/commit_pacer.h"
-#include "runtime/pacing/rate_controller.h"
 
 namespace pinkv {
 
-class BandwidthQuota;
-class RepairShare;
+class RateAllocator;
+struct PacingStatistics;
 
 // In order of decreasing priority. Under contention each class gets twice the rate of the next.
 enum class WorkClass {
@@ -91,57 +89,18 @@ class BackgroundScheduler {
   // stall.
   void ReportRequiredWork(Runtime& runtime, uint64_t byte_count);
 
+  PacingStatistics GetStatistics(Runtime& runtime);
+
  private:
-  // One for each WorkClass, followed by those for the uploads of kRepair and kRebalance.
-  static constexpr size_t kQueueCount = 7;
-  using PerQueue = std::array<double, kQueueCount>;
+  class LockedAllocator;
 
+  LockedAllocator LockAllocator(Runtime& runtime);
   Task<> WaitInQueue(Runtime& runtime, size_t queue_index, uint64_t byte_count);
-  // Returns the value of `served_bytes_` at which the step may start.
-  double EnqueueStep(MonotonicTime now, size_t queue_index, uint64_t byte_count);
-  // Returns nullopt once `position` is reached.
-  std::optional<Duration> ComputeDelay(MonotonicTime now, size_t queue_index, double position);
-
-  // Returns nullopt after it has charged the step.
-  std::optional<Duration> TryStartRelayStep(MonotonicTime now, uint64_t byte_count);
-
-  // These require `mutex_`.
-  bool HasForegroundWork() const;
-  double ComputeDiskRate() const;
-  double ComputeLocalCeiling() const;
-  double GetLinkRate(LinkDirection direction) const;
-  // The rate that the transfers of `direction` may use now.
-  double ComputeLinkLimit(LinkDirection direction) const;
-  // Of outgoing bytes that wait in no queue.
-  double ComputeUnsharedRate() const;
-  double ComputeMinStepBytes(size_t queue_index) const;
-  void ServeUntil(MonotonicTime now);
-  PerQueue ComputeQueueRates() const;
-  // Raises the repairs to their share, at the expense of no other queue.
-  void RaiseRepairRates(PerQueue& rates) const;
-  double GetBacklog(size_t queue_index) const {
-    return requested_bytes_[queue_index] - served_bytes_[queue_index];
-  }
 
   std::atomic<uint64_t> download_count_ = 0;
   std::mutex mutex_;
-  double max_transfer_rate_ = 0;
-  double min_transfer_rate_ = 0;
-  // Limits all classes together.
-  RateController disk_controller_;
-  const std::unique_ptr<BandwidthQuota> disk_quota_;
-  // Limits the transfers, with one flow for each LinkDirection.
-  RateController link_controller_;
-  const std::unique_ptr<RepairShare> repair_share_;
+  const std::unique_ptr<RateAllocator> allocator_;
   CommitPacer commit_pacer_;
-  MonotonicTime served_until_;
-  std::array<MonotonicTime, 2> repair_active_until_{};  // By LinkDirection.
-  MonotonicTime transfers_paused_until_;
-  MonotonicTime relays_busy_until_;
-  double required_rate_ = 0;
-  // Both are cumulative.
-  PerQueue requested_bytes_{};
-  PerQueue served_bytes_{};
 };
 
 }  // namespace pinkv

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "runtime/pacing/rate_controller.h"
-
 namespace pinkv {
 namespace {
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/pacing/rate_controller.h"
-
 namespace pinkv {
 namespace {
 

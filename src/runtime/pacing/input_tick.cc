@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "runtime/pacing/rate_controller.h"
-
 namespace pinkv {
 namespace {
 

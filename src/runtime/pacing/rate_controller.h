@@ -17,10 +17,6 @@
 
 namespace pinkv {
 
-inline double ToFractionalSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 // A pure state machine. Rates are in bytes per second. `now` never decreases.
 class RateController {
  public:

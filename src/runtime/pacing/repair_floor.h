@@ -9,7 +9,7 @@
 #include <optional>
 #include <utility>
 
-#include "runtime/pacing/rate_controller.h"
+#include "base/units.h"
 
 namespace pinkv {
 

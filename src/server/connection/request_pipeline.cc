@@ -230,7 +230,9 @@ Task<> RequestPipeline::RunBatch() {
     replies.FinishReply(condition);
     // The latency of a MULTI block is that of its EXEC.
     if (sample_weight > 0 && !session_.multi) [[unlikely]] {
-      replies.AddLatencySample({request.command, sample_weight, EstimateArrivalTime()});
+      replies.AddLatencySample({request.command, sample_weight, EstimateArrivalTime(),
+                                session_.last_input_time, precise_start_time,
+                                runtime_.ReadPreciseTime()});
     }
     const Duration duration = runtime_.Now() - start_time;
     if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);

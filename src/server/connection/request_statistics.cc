@@ -74,7 +74,16 @@ CommandStatistics& RequestStatistics::GetDetails(const Command& command) {
 }
 
 void RequestStatistics::AddLatency(const LatencySample& sample, MonotonicTime reply_time) {
-  GetDetails(*sample.command).latencies.Add(reply_time - sample.arrival_time, sample.weight);
+  CommandStatistics& details = GetDetails(*sample.command);
+  details.latencies.Add(reply_time - sample.arrival_time, sample.weight);
+  const std::array end_times = {sample.receive_time, sample.execution_start_time,
+                                sample.execution_end_time, reply_time};
+  MonotonicTime start_time = sample.arrival_time;
+  for (size_t index = 0; index < end_times.size(); ++index) {
+    const MonotonicTime end_time = std::max(start_time, end_times[index]);
+    details.stage_seconds[index] += ToFractionalSeconds(end_time - start_time) * sample.weight;
+    start_time = end_time;
+  }
 }
 
 void RequestStatistics::AddKeys(const Request& request, uint32_t weight, MonotonicTime now) {

@@ -28,12 +28,19 @@ inline constexpr auto kErrorCodes = std::to_array<std::string_view>(
 // Parallel to kErrorCodes.
 using ErrorCounts = std::array<uint64_t, kErrorCodes.size()>;
 
+// The intervals between the times of a LatencySample and its reply. See docs/monitoring.md.
+inline constexpr auto kRequestStageNames =
+    std::to_array<std::string_view>({"tick", "load", "execute", "commit"});
+// Parallel to kRequestStageNames.
+using StageSeconds = std::array<double, kRequestStageNames.size()>;
+
 struct CommandStatistics {
   const Command* command = nullptr;
   uint64_t call_count = 0;      // Includes the failed calls, but not the rejected ones.
   uint64_t rejected_count = 0;  // Redirected or refused, and so not executed.
   uint64_t failed_count = 0;
   RequestLatencies latencies;
+  StageSeconds stage_seconds{};
 };
 
 struct SlotStatistics {
@@ -47,6 +54,9 @@ struct LatencySample {
   const Command* command = nullptr;
   uint32_t weight = 0;
   MonotonicTime arrival_time;
+  MonotonicTime receive_time{};
+  MonotonicTime execution_start_time{};
+  MonotonicTime execution_end_time{};
 };
 
 class RequestStatistics {

@@ -1,21 +1,20 @@
 """Runs the steps of a command line on one load host, in step with the other load hosts."""
 
 import argparse
-import gzip
-import json
 import re
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from operator import itemgetter
+from pathlib import Path
 
 from benchmarks.fleet.barrier import Barrier
 from benchmarks.fleet.generators import STEP_TIMEOUT_SECONDS, LocalGenerators
 from benchmarks.fleet.layout import Fleet
-from benchmarks.fleet.measurements import Measurements
+from benchmarks.fleet.measurements import Measurements, Span, get_span
 from benchmarks.fleet.monitor import Monitor
-from benchmarks.fleet.phases import MoveResult, Phase, parse_phase, run_moves
+from benchmarks.fleet.phases import MoveResult, Phase, Task, parse_phase, run_moves
 from benchmarks.fleet.report import TrialReport
 from benchmarks.results import (
     Figure,
@@ -57,6 +56,10 @@ def parse_step(text: str) -> Step:
     return Step(name, tuple(map(parse_phase, (phases or default_phase).split(","))))
 
 
+def _describe_phase(name: str, span: Span, tasks: Sequence[Task]) -> JsonObject:
+    return {"name": name, "span": span, "tasks": list(map(vars, tasks))}
+
+
 class Driver:
     """Only the first load host evaluates the gates. The others return empty Results."""
 
@@ -80,7 +83,7 @@ class Driver:
         for step in steps:
             match step.name:
                 case "load":
-                    results = self._scan_data("Loading the data", "--skip-read-back")
+                    results = self._load_data()
                 case "read-back":
                     results = self._read_back()
                 case "warm":
@@ -117,15 +120,47 @@ class Driver:
         self._print_lines(gate, *examples[:10])
         return Results([gate], load_reports=list(reports))
 
-    def _scan_data(self, title: str, *flags: str) -> Results:
-        self._begin_step(title)
+    def _scan_data(self, *flags: str) -> Results:
         with ExitStack() as resources:
             self._generators.start_processes(resources, *_SCAN_FLAGS, *flags)
             reports = self._gather_reports()
         return self._check_answers(reports)
 
+    def _gather_measurements(self, monitor: Monitor) -> Measurements:
+        """Returns the samples of all hosts, on the first host."""
+        load_host = {self._generators.host_name: monitor.load_host}
+        hosts = self._barrier.gather_values((monitor.servers, load_host))
+        servers, load_hosts = (
+            {name: item for host in hosts for name, item in host[index].items()} for index in (0, 1)
+        )
+        return Measurements([], servers, monitor.placements, [], load_hosts)
+
+    def _save_measurements(self, measurements: Measurements, name: object) -> Path:
+        """Returns the path without its suffix."""
+        path = self._fleet.output_directory / f"{time.strftime('%H%M%S')}-{name}"
+        measurements.save_file(path.with_suffix(".json.gz"))
+        return path
+
+    def _load_data(self) -> Results:
+        self._begin_step("Loading the data")
+        start_time = time.time()
+        with ExitStack() as resources:
+            monitor = Monitor(self._fleet, resources)
+            monitor.start_probes(self._server_indexes)
+            results = self._scan_data("--skip-read-back")
+        measurements = self._gather_measurements(monitor)
+        if self._barrier.is_first_host:
+            tasks = [
+                Task("load", item["generator"], item["host"], start_time, item["end_time"], 0)
+                for item in results.load_reports
+            ]
+            phase = _describe_phase("load", (start_time, time.time()), tasks)
+            self._save_measurements(replace(measurements, phases=[phase]), "load")
+        return results
+
     def _read_back(self) -> Results:
-        results = self._scan_data("Reading all data back and comparing the copies")
+        self._begin_step("Reading all data back and comparing the copies")
+        results = self._scan_data()
         if self._barrier.is_first_host:
             states = [report["read_back"] for report in results.load_reports]
             measurement = f"{states.count('complete')} of {len(states)} generators"
@@ -224,16 +259,20 @@ class Driver:
             time.sleep(_RAMP_SECONDS)
             moves = [self._run_phase(phase) for phase in phases]
             reports = self._stop_load()
-        samples = barrier.gather_values(monitor.servers)
+        measurements = self._gather_measurements(monitor)
         if not barrier.is_first_host:
             return Results()
 
-        servers = {node: item for host in samples for node, item in host.items()}
-        shard_ids = [shard["id"] for shard in sorted(shards, key=itemgetter("slots"))]
-        measurements = Measurements(reports, servers, monitor.placements, shard_ids)
-        path = fleet.output_directory / f"{time.strftime('%H%M%S')}-{write_rate or 'closed'}"
-        encoded = json.dumps(vars(measurements)).encode()
-        path.with_suffix(".json.gz").write_bytes(gzip.compress(encoded, compresslevel=1))
+        measurements = replace(
+            measurements,
+            reports=reports,
+            shard_ids=[shard["id"] for shard in sorted(shards, key=itemgetter("slots"))],
+            phases=[
+                _describe_phase(phase.name, get_span(window), move.tasks if move else [])
+                for phase, window, move in zip(phases, reports[0]["phases"][1:], moves, strict=True)
+            ],
+        )
+        path = self._save_measurements(measurements, write_rate or "closed")
         report = TrialReport(fleet, measurements, idle_span, self._link_limit)
         total = Results(load_reports=reports)
         for index, (phase, move) in enumerate(zip(phases, moves, strict=True), start=1):

@@ -75,6 +75,7 @@ class LocalGenerators:
         host_count = len(fleet.load_hosts)
         self._fleet = fleet
         self._flags = flags
+        self.host_name = f"load{host_index}"
         self._generators = list(enumerate(generators))[host_count - 1 - host_index :: host_count]
         self.processes: list[LoadGenerator] = []
 
@@ -109,7 +110,9 @@ class LocalGenerators:
     def wait_for_reports(self) -> list[JsonObject]:
         """Each window's `shards` becomes a list of (index, traffic) of the shards in use."""
         reports = [item.wait_for_report(False, STEP_TIMEOUT_SECONDS) for item in self.processes]
-        for report in reports:
+        for report, process in zip(reports, self.processes, strict=True):
+            report["generator"], report["host"] = process.output_path.parent.name, self.host_name
+            report["end_time"] = process.output_path.stat().st_mtime
             del report["slot_stalls_ms"], report["topology"]
             for window in (report["total"], *report["phases"], *report["intervals"]):
                 window["shards"] = [

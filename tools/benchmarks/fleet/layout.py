@@ -16,6 +16,7 @@ PORTS_PER_SERVER = 50
 # Two generators load each group of this many shards.
 SHARDS_PER_GROUP = 8
 _SEED_COUNT = 6
+_METRICS_PORT_OFFSET = 9
 _MIN_MEMORY_BYTES = 256 * MIB
 
 Endpoint = tuple[str, int]
@@ -66,6 +67,9 @@ class Fleet:
     def get_probe_endpoint(self, server_index: int) -> Endpoint:
         host, port = self._get_server_endpoint(server_index)
         return host, port + PORTS_PER_SERVER - 1
+
+    def get_metrics_port(self, server_index: int) -> int:
+        return self._get_server_endpoint(server_index)[1] + _METRICS_PORT_OFFSET
 
     def format_initial_slots(self, shard_ids: range) -> str:
         first, end = (

@@ -1,12 +1,15 @@
 """What all load hosts measured in one trial, and the quantities that follow from it."""
 
+import gzip
+import json
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
 from benchmarks.results import compute_quantile
@@ -20,6 +23,16 @@ RECOVERY_SECONDS = 5
 _MIN_OUTAGE_SECONDS = 1.5
 
 Span = tuple[float, float]
+# The time, the primary's node by shard id, the nodes that have a copy, and `list_copy_nodes` by id.
+Placement = tuple[float, list[str], list[str], list[list[str]]]
+
+
+def list_copy_nodes(shard: JsonObject) -> list[str]:
+    """The primary is first."""
+    return [
+        node
+        for _, node in sorted((copy["role"] != "primary", copy["node"]) for copy in shard["copies"])
+    ]
 
 
 def get_span(window: JsonObject) -> Span:
@@ -59,13 +72,23 @@ class LatencyLimits:
 
 @dataclass(frozen=True)
 class Measurements:
-    """`servers` and `placements` are the samples of the hosts' Monitors."""
+    """`servers`, `load_hosts` and `placements` are the samples of the hosts' Monitors."""
 
     reports: Sequence[JsonObject]
     servers: Mapping[str, JsonObject]
-    placements: Sequence[tuple[float, list[str], list[str]]]
+    placements: Sequence[Placement]
     # The generators number the shards by their lowest slots.
     shard_ids: Sequence[int]
+    load_hosts: Mapping[str, JsonObject] = field(default_factory=dict)
+    # Each has a "name", a "span", and its "tasks" with the fields of `Task`.
+    phases: Sequence[JsonObject] = ()
+
+    @classmethod
+    def load_file(cls, path: Path) -> "Measurements":
+        return cls(**json.loads(gzip.decompress(path.read_bytes())))
+
+    def save_file(self, path: Path) -> None:
+        path.write_bytes(gzip.compress(json.dumps(vars(self)).encode(), compresslevel=1))
 
     def compute_echo_p99(self, span: Span, nodes: Iterable[str] = ()) -> float:
         lists = (self._list_samples(node, "echoes", span) for node in nodes or self.servers)
@@ -77,15 +100,22 @@ class Measurements:
         rates: dict[str, float] = defaultdict(float)
         for (_, earlier), (_, later) in pairwise(samples):
             for name, value in later.items():
-                rates[name] += max(0, value - earlier[name]) / (samples[-1][0] - samples[0][0])
-        rates["resident_bytes"] = max((usage["resident_bytes"] for _, usage in samples), default=0)
+                rates[name] += max(0, value - earlier.get(name, 0)) / (
+                    samples[-1][0] - samples[0][0]
+                )
+        sizes = (usage.get("resident_bytes", 0) for _, usage in samples)
+        rates["resident_bytes"] = max(sizes, default=0)
         return rates
 
     def get_primaries(self, unix_time: float) -> list[str]:
         """Returns the node of each shard index."""
-        samples = [sample for sample in self.placements if sample[0] <= unix_time]
-        primaries = (samples or self.placements)[-1][1]
+        primaries = self._get_placement(unix_time)[1]
         return [primaries[shard_id] for shard_id in self.shard_ids]
+
+    def get_copies(self, unix_time: float) -> list[list[str]]:
+        """Returns the nodes of each shard index, with the primary first."""
+        copies = self._get_placement(unix_time)[3]
+        return [copies[shard_id] for shard_id in self.shard_ids]
 
     def list_violations(self, limits: LatencyLimits, span: Span) -> list[Span]:
         """Returns the intervals in which a shard exceeds a limit or acknowledges no write."""
@@ -127,13 +157,18 @@ class Measurements:
     def find_even_primaries_time(self, start_time: float) -> float:
         """Returns the time from which the nodes' numbers of primaries differ by at most 1."""
         even_time = math.inf
-        for at, primaries, nodes in self.placements:
+        for at, primaries, nodes, _ in self.placements:
             counts = [primaries.count(node) for node in nodes]
             even_time = min(even_time, at) if max(counts) - min(counts) <= 1 else math.inf
         return max(start_time, even_time)
 
+    def _get_placement(self, unix_time: float) -> Placement:
+        samples = [sample for sample in self.placements if sample[0] <= unix_time]
+        return (samples or self.placements)[-1]
+
     def _list_samples(self, node: str, kind: str, span: Span) -> list[tuple[float, Any]]:
-        samples: list[tuple[float, Any]] = self.servers[node][kind]
+        machine = self.servers[node] if node in self.servers else self.load_hosts.get(node, {})
+        samples: list[tuple[float, Any]] = machine.get(kind, [])
         start, end = (bisect(samples, bound, key=itemgetter(0)) for bound in span)
         return samples[start:end]
 

@@ -9,12 +9,14 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 
+from benchmarks.fleet.counters import read_machine_counters
 from benchmarks.fleet.layout import Endpoint, Fleet
+from benchmarks.fleet.measurements import Placement, list_copy_nodes
 from benchmarks.fleet.server import USAGE_REQUEST
 from harness import CommandError, JsonObject
 
 _ECHO_INTERVAL_SECONDS = 0.02
-_USAGE_INTERVAL_SECONDS = 0.5
+_USAGE_INTERVAL_SECONDS = 0.75
 _PROBE_TIMEOUT_SECONDS = 1
 # `pinkv status` queries every node.
 _STATUS_NODES_PER_SECOND = 40
@@ -29,14 +31,16 @@ class Monitor:
         self._stop_event = threading.Event()
         # By node: "echoes" has round trips in milliseconds, and "usage" the counters.
         self.servers: dict[str, JsonObject] = {}
-        # The node of each shard's primary by shard id, and the nodes that have a copy.
-        self.placements: list[tuple[float, list[str], list[str]]] = []
+        # The "usage" of this load host.
+        self.load_host: JsonObject = {"usage": []}
+        self.placements: list[Placement] = []
 
     def start_probes(self, server_indexes: Iterable[int]) -> None:
         for index in server_indexes:
             samples = self.servers[f"n{index}"] = {"echoes": [], "usage": []}
             endpoint = self._fleet.get_probe_endpoint(index)
             self._start_thread(partial(self._probe_server, endpoint, samples), 0.1)
+        self._start_thread(self._sample_load_host, _USAGE_INTERVAL_SECONDS)
 
     def start_status_polling(self) -> None:
         interval_seconds = max(1, self._fleet.node_count / _STATUS_NODES_PER_SECOND)
@@ -73,6 +77,9 @@ class Monitor:
                     usage = json.loads(exchange_line(USAGE_REQUEST))
                     samples["usage"].append((time.time(), usage))
 
+    def _sample_load_host(self) -> None:
+        self.load_host["usage"].append((time.time(), read_machine_counters()))
+
     def _sample_placement(self) -> None:
         shards = self._fleet.cluster.get_status()["shards"]
         primaries = [
@@ -80,4 +87,4 @@ class Monitor:
             for shard in shards
         ]
         nodes = sorted({node for shard in shards for node in shard["placement"]})
-        self.placements.append((time.time(), primaries, nodes))
+        self.placements.append((time.time(), primaries, nodes, list(map(list_copy_nodes, shards))))

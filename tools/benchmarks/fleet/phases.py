@@ -6,16 +6,19 @@ import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 
 from benchmarks.fleet.layout import Fleet
-from harness import JsonObject
+from benchmarks.fleet.measurements import list_copy_nodes
+from harness import CommandError, JsonObject, wait_until
 from harness.resp import SLOT_COUNT
 
 # The duration of a phase that only waits, and the timeout of a move.
-_DEFAULT_SECONDS = {"steady": 20, "fault": 120, "replace": 600, "migrate": 600, "rebalance": 600}
-_MOVE_NAMES = ("replace", "migrate", "rebalance")
+_MOVE_NAMES = ("replace", "migrate", "rebalance", "loss")
+_DEFAULT_SECONDS = {"steady": 20, "fault": 120, **dict.fromkeys(_MOVE_NAMES, 600)}
 _MIGRATED_FRACTION = 0.25
+_LOSS_TIMEOUT_SECONDS = 300
 
 
 @dataclass(frozen=True)
@@ -35,12 +38,28 @@ class Phase:
 
 
 @dataclass(frozen=True)
+class Task:
+    """A sync, a migration, or a generator's preload. Times are Unix seconds."""
+
+    type: str
+    name: str
+    target: str
+    start_time: float
+    end_time: float
+    byte_count: int
+    source: str = ""
+    id: str = ""
+    has_ended: bool = True
+
+
+@dataclass(frozen=True)
 class MoveResult:
     problem: str
     byte_count: int
     seconds: float
     # In bytes per second, without the other moves of the phase. None if it has no replacement.
     replacement_rate: float | None
+    tasks: list[Task]
 
 
 def parse_phase(text: str) -> Phase:
@@ -61,7 +80,8 @@ def _plan_replacement(status: JsonObject) -> tuple[object, ...]:
     copies = [copy for shard in status["shards"] for copy in shard["copies"]]
     used_names = {copy["node"] for copy in copies}
     primaries = [copy["node"] for copy in copies if copy["role"] == "primary"]
-    spare = next((node for node in status["nodes"] if node["name"] not in used_names), None)
+    spares = (node for node in status["nodes"] if node["up"] and node["name"] not in used_names)
+    spare = next(spares, None)
     if not spare:
         raise RuntimeError("the phase 'replace' requires a node without copies")
     names = {node["name"] for node in status["nodes"] if node["zone"] == spare["zone"]}
@@ -78,7 +98,35 @@ def _plan_migration(shards: Sequence[JsonObject], slot_count: int) -> tuple[obje
     return "migrate", "--slots", ",".join(ranges), "--to-shard", target["id"]
 
 
+def _find_lost_node(fleet: Fleet) -> str | None:
+    with suppress(CommandError):
+        status = fleet.cluster.get_status()
+        used_names = {node for shard in status["shards"] for node in shard["placement"]}
+        down_names = {node["name"] for node in status["nodes"] if not node["up"]}
+        return min(used_names & down_names, default=None)
+    return None
+
+
+def _describe_operation(operation: JsonObject, status: JsonObject) -> Task:
+    shard = next(item for item in status["shards"] if item["id"] == operation["shard"])
+    return Task(
+        operation["type"],
+        f"of shard {shard['id']}" if operation["type"] == "sync" else f"to shard {shard['id']}",
+        operation["target_node"] or list_copy_nodes(shard)[0],
+        operation["created_at"] / 1000,
+        (operation["finished_at"] or status["time"]) / 1000,
+        operation["bytes_done"],
+        operation["source_node"],
+        operation["id"],
+        operation["state"] == "succeeded",
+    )
+
+
 def _plan_commands(fleet: Fleet, action: str, status: JsonObject) -> list[tuple[object, ...]]:
+    if action == "loss":
+        description = "a node with copies is down"
+        node = wait_until(lambda: _find_lost_node(fleet), description, _LOSS_TIMEOUT_SECONDS, 0.5)
+        return [("drain-node", node)]
     if action == "replace":
         return [_plan_replacement(status)]
     if action == "rebalance":
@@ -117,9 +165,10 @@ def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
     with ThreadPoolExecutor(len(commands)) as executor:
         problem = max(executor.map(run_command, commands))
     seconds = time.monotonic() - start_time
+    status = fleet.cluster.get_status()
     operations = [
         operation
-        for operation in fleet.cluster.get_status()["operations"]
+        for operation in status["operations"]
         if operation["id"] not in earlier_ids and operation["type"] in ("sync", "migration")
     ]
     replacement_rate = None
@@ -128,4 +177,5 @@ def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
             replaced_bytes = count_replacement_bytes(operations, target_node=str(arguments[2]))
             replacement_rate = replaced_bytes / (end_time - start_time)
     byte_count = sum(operation["bytes_done"] for operation in operations)
-    return MoveResult(problem, byte_count, seconds, replacement_rate)
+    tasks = [_describe_operation(operation, status) for operation in operations]
+    return MoveResult(problem, byte_count, seconds, replacement_rate, tasks)

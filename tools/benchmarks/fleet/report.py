@@ -68,8 +68,10 @@ class TrialReport:
         self._print_tables(shards, usage, span)
 
         results = Results(figures=self._list_figures(windows, shards, usage, span))
-        if phase.name == "fault":
+        if phase.name == "fault" or "loss" in phase.actions:
             self._add_fault_results(results, span)
+            if move:
+                self._add_move_results(results, move)
             return results
         results.gates += [self._evaluate_latency_gate(shards), evaluate_error_gate(windows)]
         if move:
@@ -102,7 +104,7 @@ class TrialReport:
             cells += (latencies[second].get(index, "-") for index in indexes)
             primaries = measurements.get_primaries(second + 1)
             for node in self._nodes:
-                rates = measurements.compute_usage_rates(node, (second - 0.3, second + 1.3))
+                rates = measurements.compute_usage_rates(node, (second - 0.4, second + 1.4))
                 load = f"{rates['cpu_seconds']:.2f}/{rates['disk_reads']:4.0f}"
                 cells.append(f"{primaries.count(node)}/{load}".rjust(26))
             rows.append(_format_row(cells))

@@ -1,13 +1,14 @@
 """Starts etcd or a node, and beside each node a probe server for round trips and usage counters."""
 
+import http.client
 import json
 import os
 import socketserver
 import subprocess
 import threading
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
+from benchmarks.fleet.counters import fetch_metrics, read_machine_counters, read_process_counters
 from benchmarks.fleet.layout import Fleet
 from benchmarks.scenarios.server_host import read_usage
 from harness import CommandError, wait_until
@@ -19,22 +20,13 @@ _START_TIMEOUT_SECONDS = 1800
 _STOP_TIMEOUT_SECONDS = 8
 
 
-def _read_machine_counters() -> dict[str, float]:
-    """Disks that are stacked on others have no `device`, and would count twice."""
-    paths = (device.parent / "stat" for device in Path("/sys/block").glob("*/device"))
-    disks = [path.read_text().split() for path in paths]
-    stolen_ticks = int(Path("/proc/stat").read_text().split(maxsplit=9)[8])
-    return {
-        "disk_reads": sum(int(disk[0]) for disk in disks),
-        "disk_writes": sum(int(disk[4]) for disk in disks),
-        "stolen_seconds": stolen_ticks / os.sysconf("SC_CLK_TCK"),
-    }
-
-
 class _ProbeServer(socketserver.ThreadingTCPServer):
     allow_reuse_address = True
     daemon_threads = True
     node_pid: int
+    metrics_port: int
+    # The last ones that the node has returned.
+    metrics: dict[str, float]
 
 
 class _ProbeHandler(socketserver.StreamRequestHandler):
@@ -48,8 +40,13 @@ class _ProbeHandler(socketserver.StreamRequestHandler):
                 self.wfile.write(self._encode_usage() if line == USAGE_REQUEST else line)
 
     def _encode_usage(self) -> bytes:
-        usage = read_usage(self.server.node_pid) | _read_machine_counters()
-        return json.dumps(usage).encode() + b"\n"
+        server = self.server
+        usage = read_usage(server.node_pid) | read_process_counters(server.node_pid)
+        usage |= read_machine_counters()
+        with suppress(OSError, http.client.HTTPException):
+            server.metrics = fetch_metrics(server.metrics_port)
+        rounded = {name: round(value, 4) for name, value in (usage | server.metrics).items()}
+        return json.dumps(rounded).encode() + b"\n"
 
 
 def _stop_process(process: subprocess.Popen[bytes]) -> None:
@@ -100,6 +97,8 @@ def start_server(
     endpoint = fleet.get_probe_endpoint(server_index)
     probe_server = resources.enter_context(_ProbeServer(endpoint, _ProbeHandler))
     probe_server.node_pid = process.pid
+    probe_server.metrics_port = fleet.get_metrics_port(server_index)
+    probe_server.metrics = {}
     threading.Thread(target=probe_server.serve_forever, daemon=True).start()
     resources.callback(probe_server.shutdown)
     return process
