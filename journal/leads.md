@@ -20,7 +20,7 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | `verify` skips the intact members of a partly lost collection | True, but no wrong answer, by reading. Each skipped collection counts as lost, so the command prints `DATA LOSS` and fails. |
 | A salvage writes unreadable files, as `restore` did | Fixed with bug 2 |
 | A salvage revives deleted keys, or drops members, if an index is damaged | Bug 155, fixed; [salted files](salted-files.md) also have each index twice. Without any intact instance it still happens, and the salvage reports the loss. |
-| After `accept-loss`, the marker of a key whose last version is unknown answers EXISTS and TYPE from its last known one, and has no TTL | True and [documented](../docs/closed-copies.md). Reads of its value fail. Omitting such keys would make nearly all keys absent after a gap in the log. An exact answer needs an index flag that every command tests. |
+| After `accept-loss`, the marker of a key whose last version is unknown answers EXISTS and TYPE from its last known one, and has no TTL | [Bug 362](bug-362-uncertain-key-answers-from-its-index.md), fixed |
 | During an upgrade, a node of 0.4 that was down returns and becomes the primary of a shard that has missed a migration | True, and fixed. See [bug 339](bug-339-old-primary-adopts-missed-slots.md). |
 | A salvage keeps the whole log in memory | True by reading, but no loss: it changes no input. Its peak memory was not measured. |
 | `copy-keys` ignores the other databases of its source | Bugs 144 and 175, fixed |

@@ -92,9 +92,7 @@ ReadyOrTask<Result<StoredString>> ReadString(Transaction& transaction, const Key
 }
 
 bool DeleteIfPresent(Transaction& transaction, const Key& key) {
-  if (!transaction.Find(key)) return false;
-  transaction.Delete(key);
-  return true;
+  return transaction.DeleteIfPresent(key);
 }
 
 Result<int64_t> AddIntegers(int64_t value, int64_t increment) {

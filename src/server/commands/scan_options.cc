@@ -15,6 +15,7 @@ Result<std::string_view> ParseTypeName(std::string_view argument) {
   for (const TypeDescriptor& type : ListTypeDescriptors()) {
     if (IsKeyword(argument, type.name)) return type.name;
   }
+  if (IsKeyword(argument, GetTypeName(kUncertainType))) return GetTypeName(kUncertainType);
   return MakeUserError(fmt::format("ERR unknown type name '{}'", argument.substr(0, 128)));
 }
 

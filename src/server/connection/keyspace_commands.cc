@@ -150,10 +150,15 @@ Task<Result<uint64_t>> VisitKeys(ServerRequest& request, SlotSet slots, uint64_t
                           request.context.copy->shard);
     }
     for (const ScannedKey& key : page.keys) {
-      if (options.type_name && options.type_name != GetTypeName(key.type)) continue;
+      const bool has_type = options.type_name == GetTypeName(key.type);
+      const bool is_undecided = key.type == kUncertainType && !has_type;
+      if (options.type_name && !has_type && !is_undecided) continue;
       std::optional<bool> is_match = TryMatchGlob(options.pattern, key.name);
       if (!is_match) {
         CO_ASSIGN_OR_RETURN(is_match, co_await MatchGlob(request, options.pattern, key.name));
+      }
+      if (*is_match && is_undecided) {
+        co_return MakeStoreError(MakeUncertainKeyError(ComputeSlot(key.name)).error());
       }
       if (*is_match && !visit(key.name)) co_return 0;
     }

@@ -89,6 +89,9 @@ struct KeyEntry {
                     (replaces_flushed_record ? ValueLocation::kReplacementFlag : 0);
   }
   bool is_extended() const { return expiry_field == kExtended; }
+  bool is_uncertain() const {
+    return type == std::to_underlying(kUncertainType) && expiry_field == kNoExpiry;
+  }
   // Requires !is_extended().
   KeyInfo GetInlineInfo() const {
     return {.type = static_cast<ValueType>(type), .expiry = static_cast<UnixMillis>(expiry_field)};

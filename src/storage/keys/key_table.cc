@@ -133,6 +133,7 @@ void KeyTable::InsertSorted(std::span<const KeyEntry> entries, EntryVisitor visi
   for (const KeyEntry& entry : entries) {
     const auto expiry = static_cast<UnixMillis>(entry.expiry_field);
     expiring_count += expiry != kNoExpiry ? 1 : 0;
+    if (entry.is_uncertain()) ++uncertain_key_count_;
     earliest_expiry = std::min(earliest_expiry, expiry != kNoExpiry ? expiry : kMaxUnixMillis);
   }
   expiring_key_count_ += expiring_count;
@@ -223,6 +224,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   entry.type = static_cast<uint64_t>(info.type);
   if (FitsInEntry(info)) {
     entry.expiry_field = info.expiry;
+    if (entry.is_uncertain()) ++uncertain_key_count_;
     return;
   }
   entry.expiry_field = KeyEntry::kExtended;
@@ -240,6 +242,7 @@ void KeyTable::SetExpiry(KeyEntry& entry, UnixMillis expiry) {
 }
 
 void KeyTable::ClearInfo(const KeyEntry& entry) {
+  if (entry.is_uncertain()) --uncertain_key_count_;
   if (entry.expiry_field == kNoExpiry) return;
   const KeyInfo info = GetInfo(entry);
   if (info.expiry != kNoExpiry) --expiring_key_count_;

@@ -39,6 +39,7 @@ class alignas(kCacheLineBytes) KeyTable {
 
   uint64_t key_count() const { return key_count_; }
   uint64_t expiring_key_count() const { return expiring_key_count_; }
+  bool has_uncertain_keys() const { return uncertain_key_count_ > 0; }  // See kUncertainType.
 
   // A lookup reads the table, then a partition, then its array. Prefetch waits for the first two.
   void PrefetchPartition(const KeyDigest& digest) const {
@@ -130,6 +131,7 @@ class alignas(kCacheLineBytes) KeyTable {
   std::unique_ptr<SideMaps> side_maps_;
   EntryPool& pool_;
   uint64_t accounted_bytes_ = 0;
+  uint64_t uncertain_key_count_ = 0;
 };
 
 }  // namespace pinkv

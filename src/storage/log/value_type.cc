@@ -22,6 +22,7 @@ constexpr TypeDescriptor kDescriptors[] = {
 };
 static_assert(std::size(kDescriptors) == std::to_underlying(ValueType::kStream) + 1);
 
+constexpr TypeDescriptor kUncertainDescriptor{"uncertain"};
 constexpr TypeDescriptor kUnknownType{"unknown", kOpaqueSpaces};
 
 }  // namespace
@@ -29,6 +30,7 @@ constexpr TypeDescriptor kUnknownType{"unknown", kOpaqueSpaces};
 std::span<const TypeDescriptor> ListTypeDescriptors() { return kDescriptors; }
 
 const TypeDescriptor& GetTypeDescriptor(ValueType type) {
+  if (type == kUncertainType) return kUncertainDescriptor;
   const size_t index = std::to_underlying(type);
   return index < std::size(kDescriptors) ? kDescriptors[index] : kUnknownType;
 }

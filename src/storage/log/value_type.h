@@ -13,6 +13,10 @@ namespace pinkv {
 // The numbers are stored. The store accepts every number, also one that has no name here.
 enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet, kList, kStream };
 
+// The type of a loss marker whose key may have been deleted, or replaced by one of any type. Such a
+// marker has no expiry and no collection.
+inline constexpr ValueType kUncertainType{7};
+
 constexpr bool RequiresFormatLevel5(ValueType type) { return type > ValueType::kSortedSet; }
 
 struct TypeDescriptor {

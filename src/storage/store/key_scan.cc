@@ -158,6 +158,14 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCach
   co_return Status{};
 }
 
+Status CheckKeysAreCertain(const KeyIndex& keys, const SlotSet& slots) {
+  for (const SlotId slot : slots.ToVector()) {
+    const KeyTable* table = keys.space().tables().FindTable(slot);
+    if (table != nullptr && table->has_uncertain_keys()) return MakeUncertainKeyError(slot);
+  }
+  return {};
+}
+
 // Starts at a batch boundary. Nullopt if slots were replaced meanwhile, or if a running write may
 // extend a key whose deadline is not after `time`.
 Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, UnixMillis time) {
@@ -208,6 +216,7 @@ Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
     while (core.IsReadable() && core.has_partial_batch) co_await core.progress.Wait();
     CO_RETURN_IF_ERROR(core.CheckReadable());
     const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
+    CO_RETURN_IF_ERROR(CheckKeysAreCertain(*core.keys, slots & core.slots.owned_slots()));
     const UnixMillis time = core.logged_time;
     const bool has_hold = std::ranges::any_of(core.expiry_state.holds, is_counted);
     const bool has_earlier_hold = std::ranges::any_of(core.expiry_state.holds, precedes_count);

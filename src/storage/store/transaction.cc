@@ -54,6 +54,13 @@ Status CheckMemberChangeCount(uint64_t member_count) {
                    kMaxTransactionMemberCount);
 }
 
+std::unexpected<Error> MakeUncertainKeyError(SlotId slot) {
+  return MakeError(ErrorCode::kDataLoss,
+                   "data loss: it is unknown whether a key in slot {} exists; set or delete it, or "
+                   "restore the slot. SCAN with TYPE uncertain lists such keys",
+                   slot);
+}
+
 Key PrepareKey(Store& store, SlotId slot, std::string_view name) {
   StoreImpl& impl = store.impl();
   const Key key{name, impl.core_.hasher.ComputeDigest(name)};
@@ -289,7 +296,7 @@ bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime co
                                             std::span<const KeyDigest> digests) {
   // The table knows the applied writes.
   const auto has_unapplied_change = [this](const WatchedKey& key) {
-    const bool has_expired = FindState(key.digest) && !Find({.digest = key.digest});
+    const bool has_expired = FindState(key.digest) && !FindUnexpired({.digest = key.digest});
     return has_expired || FindOverlayEntry(key.digest) != nullptr ||
            (key.collection != CollectionId{} &&
             range_index().HasStagedRecords(OpenCollection(key.collection)));
@@ -305,6 +312,21 @@ bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime co
 }
 
 std::optional<KeyInfo> Transaction::Find(const Key& key) {
+  std::optional<KeyInfo> info = FindUnexpired(key);
+  if (info && info->type == kUncertainType) [[unlikely]] {
+    entry_.is_aborted = has_found_uncertain_key_ = true;
+    info.reset();
+  }
+  return info;
+}
+
+bool Transaction::DeleteIfPresent(const Key& key) {
+  const std::optional<KeyInfo> info = FindUnexpired(key);
+  if (info) Delete(key);
+  return info && info->type != kUncertainType;
+}
+
+std::optional<KeyInfo> Transaction::FindUnexpired(const Key& key) {
   std::optional<KeyInfo> info = FindState(key.digest);
   if (info && info->expiry != kNoExpiry) {
     if (store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now)) {
@@ -511,6 +533,7 @@ Status Transaction::CheckCanCommit() const {
 
 Status Transaction::CheckNotAborted() const {
   if (entry_.is_aborted) [[unlikely]] {
+    if (has_found_uncertain_key_) return MakeUncertainKeyError(entry_.slot);
     if (lacks_format_level_5_) {
       return MakeError(ErrorCode::kUnsupportedVersion,
                        "the write needs format level 5; finish the upgrade of all nodes first");

@@ -45,6 +45,9 @@ inline constexpr uint64_t kMaxTransactionMemberCount = 128 * 1024;
 // Fails with kLimitExceeded past kMaxTransactionMemberCount.
 Status CheckMemberChangeCount(uint64_t member_count);
 
+// The kDataLoss error of a request that depends on whether a key of kUncertainType exists.
+std::unexpected<Error> MakeUncertainKeyError(SlotId slot);
+
 // Computes the digest. Call it early for a batch of requests, and then Store::PrefetchKeys.
 Key PrepareKey(Store& store, SlotId slot, std::string_view name);
 
@@ -160,7 +163,10 @@ class Transaction {
 
   // ---- Keys. An expired key is absent. KeyInfo::expiry is a plain deadline here.
 
+  // A key of kUncertainType makes CheckCanCommit and Commit fail with kDataLoss.
   std::optional<KeyInfo> Find(const Key& key);
+  // Returns whether the key was known to exist. One of kUncertainType is deleted too.
+  bool DeleteIfPresent(const Key& key);
   // The string or inline collection of an existing key. Valid until the transaction next suspends
   // or writes; it may be passed to Put.
   Task<Result<std::string_view>> ReadValue(const Key& key);
@@ -242,6 +248,7 @@ class Transaction {
   bool UpdateTime();
   bool ConflictsByExpiry(const Key& key, const KeyInfo& info);
   void RecordExpiredKey(const Key& key, UnixMillis stored_expiry);
+  std::optional<KeyInfo> FindUnexpired(const Key& key);
   Task<Status> VerifyStoredName(const Key& key);
   void Start();
   void End();
@@ -275,6 +282,7 @@ class Transaction {
   uint64_t refused_staging_bytes_ = 0;
   bool lacks_write_memory_ = false;
   bool lacks_format_level_5_ = false;
+  bool has_found_uncertain_key_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
   // On a replica without expiring keys, whose primary does not refresh the logged time.
@@ -318,7 +326,7 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
 
 // The number of keys in the owned slots among `slots` at one applied address, without those that
 // have expired by the logged time of the call. Fails with kUnavailable if a running write keeps the
-// expiry of a key undecided.
+// expiry of a key undecided, and with kDataLoss if a key has kUncertainType.
 Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots);
 
 }  // namespace pinkv

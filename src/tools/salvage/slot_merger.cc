@@ -201,8 +201,7 @@ Task<Status> SlotMerger::MergeKey(KeyDigest digest) {
     if (!writes_guesses_) record.reset();
   }
   if (!record && !is_final) {
-    // Its deadline may have been extended, and an expired marker would read as absent.
-    WriteLossMarker(key, {.type = key.entry->info.type});
+    WriteLossMarker(key, {.type = kUncertainType});
   } else {
     // The members of a large collection do not depend on the record of its key.
     if (!record) key.source_index = 0;

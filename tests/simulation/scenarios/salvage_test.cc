@@ -394,6 +394,7 @@ TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
   EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(8)}),
               HasSubstr(scenario.MakeValue(8)));
   EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(7)}), HasSubstr(kLossError));
+  EXPECT_EQ(scenario.CallPrimary({"SET", scenario.MakeKeyName(7), "new"}), R"("OK")");
   EXPECT_EQ(scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, {"DBSIZE"}),
             std::to_string(scenario.kKeyCount + 3));
   const int member_count = std::stoi(scenario.CallPrimary({"ZCARD", "scores"}));
@@ -420,6 +421,59 @@ TEST(SalvageScenario, UnreadableEndOfTheLogIsALossUnlessAnotherCopyHasIt) {
       scenario.ExpectLoggedChanges();
     }
   }
+}
+
+// Bug 362.
+TEST(SalvageScenario, KeyThatALogGapMayHaveDeletedFailsEveryQuestionAboutIt) {
+  SalvageScenario scenario("uncertain key", {}, [](DamageScenario& open) {
+    open.CallPrimary({"SET", "{u}lock", "held", "EX", "100000"});
+    open.CallPrimary({"SET", "{u}other", "value"});
+    open.RunAdminCommand({"verify", "0"});
+    open.CallPrimary({"EVAL", "redis.call('DEL', KEYS[1]); redis.call('SET', KEYS[2], ARGV[1])",
+                      "2", "{u}lock", "{u}gap", "deletion in the gap"});
+  });
+  DamageText(scenario.nodes().front(), ".log", "deletion in the gap");
+  scenario.Salvage(1);
+  scenario.Recover("its copy on n0");
+  scenario.RunAdminCommand({"accept-loss", "0-16383"});
+  const auto call_shard = [&](const std::vector<std::string>& command) {
+    return scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, command);
+  };
+  const std::string slot = std::to_string(ComputeSlot("{u}").value);
+  ASSERT_EQ(call_shard({"SET", "{u}known", "1"}), R"("OK")");
+  const std::vector<std::vector<std::string>> commands = {
+      {"GET", "{u}lock"},
+      {"MGET", "{u}known", "{u}lock"},
+      {"EXISTS", "{u}lock"},
+      {"TYPE", "{u}lock"},
+      {"TTL", "{u}lock"},
+      {"EXPIRE", "{u}lock", "100"},
+      {"PERSIST", "{u}lock"},
+      {"SET", "{u}lock", "mine", "NX"},
+      {"SET", "{u}lock", "mine", "XX"},
+      {"SET", "{u}lock", "mine", "KEEPTTL"},
+      {"HSET", "{u}lock", "field", "value"},
+      {"SCARD", "{u}lock"},
+      {"RENAMENX", "{u}known", "{u}lock"},
+      {"OBJECT", "REFCOUNT", "{u}lock"},
+      {"EVAL", "return redis.pcall('EXISTS', KEYS[1]) == 1", "1", "{u}lock"},
+      {"KEYS", "{u}*"},
+      {"SCAN", "0", "COUNT", "1000", "TYPE", "hash"},
+      {"DBSIZE"},
+      {"CLUSTER", "COUNTKEYSINSLOT", slot},
+      {"CLUSTER", "GETKEYSINSLOT", slot, "10"}};
+  for (const auto& command : commands) {
+    EXPECT_THAT(call_shard(command), HasSubstr(kLossError)) << testing::PrintToString(command);
+  }
+  EXPECT_THAT(call_shard({"KEYS", "{u}k*"}), HasSubstr("{u}known"));
+  EXPECT_THAT(call_shard({"SCAN", "0", "COUNT", "1000", "MATCH", "{u}*", "TYPE", "uncertain"}),
+              testing::AllOf(HasSubstr("{u}lock"), testing::Not(HasSubstr("{u}known"))));
+
+  EXPECT_EQ(call_shard({"DEL", "{u}lock"}), "0");
+  EXPECT_EQ(call_shard({"SET", "{u}lock", "mine", "NX"}), R"("OK")");
+  EXPECT_THAT(call_shard({"CLUSTER", "COUNTKEYSINSLOT", slot}), HasSubstr(kLossError));
+  EXPECT_EQ(call_shard({"SET", "{u}other", "new"}), R"("OK")");
+  EXPECT_EQ(call_shard({"CLUSTER", "COUNTKEYSINSLOT", slot}), "3");
 }
 
 TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
@@ -616,6 +670,8 @@ TEST(SalvageScenario, EveryKeyIsCurrentOrAnErrorAfterRandomDamage) {
                                                  {"HGET", "{a}large", "5"},
                                                  {"GET", "first"},
                                                  {"GET", "deleted"},
+                                                 {"EXISTS", "deleted"},
+                                                 {"TYPE", "{a}removed"},
                                                  {"ZCARD", "scores"},
                                                  {"ZRANGE", "scores", "0", "-1"},
                                                  {"ZSCORE", "scores", "removed"}};
@@ -654,7 +710,7 @@ TEST(SalvageScenario, EveryKeyIsCurrentOrAnErrorAfterRandomDamage) {
           EXPECT_FALSE(report.losses.empty()) << key;
           error_count += !is_accepted;
         } else if (!is_accepted || !report.lost_slots.Contains(ComputeSlot(key)) ||
-                   scenario.CallPrimary({"EXISTS", key}) == "1") {
+                   scenario.CallPrimary({"EXISTS", key}) != "0") {
           EXPECT_EQ(replies[index], expected[index])
               << "run " << run << ", " << reads[index][0] << " " << key;
         }
