@@ -126,6 +126,11 @@ class Benchmark {
     while (control_.Now() < end && stop_count_ == 0) {
       if (std::exchange(is_phase_requested_, false)) {
         co_await ClosePhase();
+        if (report_.phases.size() <= options_.phase_rates.size()) {
+          const uint32_t rate = options_.phase_rates[report_.phases.size() - 1];
+          co_await RunOnWorkers(
+              [&](size_t index) { workers_[index]->set_requests_per_second(rate); });
+        }
         console_.print_line(
             fmt::format("phase {} started unix_ms={}", report_.phases.size(), phase_.start_unix));
       } else if (GetIntervalIndex(control_.Now()) > GetIntervalIndex(interval_.start)) {

@@ -82,6 +82,10 @@ void AddDatasetFlags(CLI::App& app, DatasetOptions& dataset, TextFlags& text) {
 void AddLoadFlags(CLI::App& app, Options& options, TextFlags& text) {
   const std::map<std::string, Durability> durabilities = {
       {"none", Durability::kNone}, {"waitaof", Durability::kWaitAof}, {"wait", Durability::kWait}};
+  const std::map<std::string, ClientModel> client_models = {
+      {"pooled", ClientModel::kPooled},
+      {"blocking", ClientModel::kBlocking},
+      {"multiplexing", ClientModel::kMultiplexing}};
   app.option_defaults()->group("Load");
   app.add_option("--workload", options.workload, "NAME[=WEIGHT],... of: " + ListWorkloadNames());
   app.add_option("--zipf", options.zipf_exponent, "Exponent of key popularity; 0 is uniform")
@@ -89,6 +93,15 @@ void AddLoadFlags(CLI::App& app, Options& options, TextFlags& text) {
   app.add_option("--rate", options.requests_per_second,
                  "Open-loop requests per second; 0 is a closed loop")
       ->check(CLI::Range(0, 100'000'000));
+  app.add_option("--phase-rates", options.phase_rates, "The --rate of phases 1, 2 and so on")
+      ->delimiter(',')
+      ->take_all()
+      ->check(CLI::Range(1, 100'000'000));
+  app.add_option("--clients", options.client_model, "How clients use their connections")
+      ->transform(CLI::CheckedTransformer(client_models))
+      ->option_text("pooled|blocking|multiplexing");
+  AddDurationFlag(app, "--refusal-delay", options.refusal_delay, 0,
+                  "Least wait before the retry of a refused request");
   AddDurationFlag(app, "--batch-interval", options.batch_interval, 0,
                   "Each thread sends its open-loop arrivals at most this often");
   AddDurationFlag(app, "--wakeup-interval", options.wakeup_interval, 0,
@@ -188,6 +201,9 @@ Result<std::optional<Options>> ParseCommandLine(const std::vector<std::string>& 
   }
   if (std::isnan(options.zipf_exponent)) {
     return MakeError(ErrorCode::kInvalidArgument, "--zipf is not a number");
+  }
+  if (!options.phase_rates.empty() && options.requests_per_second == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "--phase-rates requires --rate");
   }
   RETURN_IF_ERROR(ApplyTextFlags(text, options));
   RETURN_IF_ERROR(ValidateKeyNames(options.dataset));

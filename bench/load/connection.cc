@@ -33,6 +33,8 @@ Connection::Connection(ClientContext& context, Endpoint endpoint, std::unique_pt
 size_t Connection::GetFreeCapacity() const {
   // The server executes nothing behind a durability command, so sending early only splits batches.
   if (!is_open_ || is_waiting_for_durability_) return 0;
+  if (context_.model == ClientModel::kMultiplexing) return SIZE_MAX;
+  if (context_.model == ClientModel::kBlocking && !is_idle()) return 0;
   return context_.pipeline_depth - std::min(context_.pipeline_depth, attempts_.size());
 }
 
@@ -48,7 +50,8 @@ void Connection::SendRequests(std::deque<Request>& queue) {
     if (sends_readonly) AppendRequest(output, {"READONLY"});
     if (request.is_asking) AppendRequest(output, {"ASKING"});
     const Ticket ticket = request.command.keyspace->BeginCommand(request.command, context_.buffers);
-    attempts_.push_back({request, ticket, sent_at, int{sends_readonly} + int{request.is_asking}});
+    attempts_.push_back({request, ticket, sent_at, context_.runtime.Now(),
+                         int{sends_readonly} + int{request.is_asking}});
     has_write |= IsWrite(request.command.action);
     queue.pop_front();
   }

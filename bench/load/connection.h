@@ -37,6 +37,8 @@ class RequestObserver {
   virtual void FinishAttempt(const AttemptResult& result) = 0;
   // Takes back a request that was queued and not sent.
   virtual void RetryRequest(Request request) = 0;
+  // The same for one that times out instead.
+  virtual void AbandonRequest(const Request& request) = 0;
   virtual void RecordConnectionLoss(const Endpoint& endpoint, const Error& error) = 0;
 };
 
@@ -47,6 +49,8 @@ struct ClientContext {
   RequestObserver& observer;
   size_t connection_count = 1;  // Per pool.
   size_t pipeline_depth = 1;
+  ClientModel model = ClientModel::kPooled;
+  Duration request_timeout{};
   bool uses_replicas = false;
   EncodingBuffers buffers;
 };
@@ -63,6 +67,10 @@ class Connection : public IntrusiveListHook {
   size_t GetFreeCapacity() const;
   // How long the next reply has been awaited.
   Duration GetSilence(MonotonicTime now) const { return is_idle() ? 0s : now - last_progress_; }
+  // How long ago the oldest unanswered request was sent.
+  Duration GetOldestAttemptAge(MonotonicTime now) const {
+    return attempts_.empty() ? 0s : now - attempts_.front().send_time;
+  }
 
   // Sends a prefix of `queue` as one batch, followed by the durability command if it has writes.
   void SendRequests(std::deque<Request>& queue);
@@ -74,6 +82,7 @@ class Connection : public IntrusiveListHook {
     Request request;
     Ticket ticket;
     UnixMillis sent_at;
+    MonotonicTime send_time;
     int preamble_reply_count;  // Replies to READONLY and ASKING that precede this one's.
   };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReconnectDelay = 10ms;
+constexpr Duration kMaxWaitForConnection = 100ms;
 constexpr size_t kConnectConcurrency = 32;
 
 }  // namespace
@@ -34,9 +35,17 @@ Duration ConnectionPool::GetSilence() const {
 void ConnectionPool::ExpireRequests(Duration timeout) {
   const MonotonicTime now = context_.runtime.Now();
   for (const auto& connection : connections_) {
-    const Duration silence = connection->GetSilence(now);
+    const Duration silence = context_.model == ClientModel::kPooled
+                                 ? connection->GetSilence(now)
+                                 : connection->GetOldestAttemptAge(now);
     if (silence <= timeout) continue;
     connection->Close({ErrorCode::kTimeout, fmt::format("no reply for {} ms", silence / 1ms)});
+  }
+  // An application whose workers are all busy rejects new work, instead of starting it late.
+  while (context_.model == ClientModel::kBlocking && open_count_ > 0 && !queue_.empty() &&
+         now - queue_.front().scheduled_at >= kMaxWaitForConnection) {
+    context_.observer.AbandonRequest(queue_.front());
+    queue_.pop_front();
   }
   // The observer may queue a request here again.
   for (size_t count = queue_.size(); count > 0 && now - queue_.front().scheduled_at >= timeout;

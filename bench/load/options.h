@@ -31,6 +31,14 @@ struct DatasetOptions {
 
 enum class Durability { kNone, kWaitAof, kWait };
 
+// How the application's clients use their connections. All but kPooled enforce the timeout on each
+// request, and reconnect after it.
+enum class ClientModel {
+  kPooled,        // Requests queue for a connection with room in its pipeline.
+  kBlocking,      // A connection sends one pipeline of up to `pipeline_depth`, and waits for it.
+  kMultiplexing,  // A connection takes any number of requests at any time.
+};
+
 struct Options {
   std::vector<std::string> arguments;  // The command line, for the report.
   std::vector<Endpoint> seeds;
@@ -42,10 +50,13 @@ struct Options {
   size_t thread_count = 4;
   size_t connection_count = 64;  // Per server, over all threads. At least thread_count.
   size_t pipeline_depth = 16;
-  size_t loaded_server_count = 1;    // A closed loop fills the connections of this many servers.
-  uint32_t requests_per_second = 0;  // 0 selects a closed loop.
-  Duration batch_interval = 0s;      // Least time between one thread's open-loop sends.
-  Duration wakeup_interval = 0s;     // Least time between wakeups of a busy thread by replies.
+  size_t loaded_server_count = 1;     // A closed loop fills the connections of this many servers.
+  uint32_t requests_per_second = 0;   // 0 selects a closed loop.
+  Duration batch_interval = 0s;       // Least time between one thread's open-loop sends.
+  Duration wakeup_interval = 0s;      // Least time between wakeups of a busy thread by replies.
+  std::vector<uint32_t> phase_rates;  // Replace `requests_per_second` in phases 1, 2 and so on.
+  ClientModel client_model = ClientModel::kPooled;
+  Duration refusal_delay = 0s;  // Least wait before the retry of a refused request.
   bool reads_from_replicas = false;
   Durability durability = Durability::kNone;
   std::optional<SlotRange> isolated_slots;  // By default the leaderboard's slot.

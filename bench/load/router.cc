@@ -69,7 +69,7 @@ bool Router::InspectServers() {
       has_slow_server |= silence > kRefreshSilence;
       const bool is_abandoned = !server.is_primary && silence > context_.options.replica_timeout;
       if (is_abandoned) server.avoided_until = context_.runtime.Now() + kReplicaBackoff;
-      pool.ExpireRequests(is_abandoned ? 0s : context_.options.request_timeout);
+      pool.ExpireRequests(is_abandoned ? 0s : context_.request_timeout);
     }
   }
   return has_slow_server;

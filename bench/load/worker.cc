@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kScanPipelineDepth = 64;
 constexpr uint64_t kScanChunkSize = 64;
+// For the preload and the read-back, if --timeout models an application.
+constexpr Duration kScanTimeout = 60s;
 constexpr size_t kMaxRequestsPerTurn = 1024;
 constexpr Duration kInspectionInterval = 10ms;
 constexpr Duration kReplicaDiscoveryInterval = 1s;
@@ -65,6 +67,10 @@ void Worker::ApplyTopology(const Topology& topology) {
 void Worker::StartScan(std::shared_ptr<SharedScan> scan) {
   scan_ = std::move(scan);
   context_.pipeline_depth = kScanPipelineDepth;
+  context_.model = ClientModel::kPooled;
+  context_.request_timeout = context_.options.client_model == ClientModel::kPooled
+                                 ? context_.options.request_timeout
+                                 : kScanTimeout;
   context_.uses_replicas = false;
   generator_.Spawn(GenerateScan());
 }
@@ -72,6 +78,8 @@ void Worker::StartScan(std::shared_ptr<SharedScan> scan) {
 void Worker::StartLoad() {
   scan_.reset();
   context_.pipeline_depth = context_.options.pipeline_depth;
+  context_.model = context_.options.client_model;
+  context_.request_timeout = context_.options.request_timeout;
   context_.uses_replicas = context_.options.reads_from_replicas;
   generator_.Spawn(context_.options.requests_per_second > 0 ? GenerateOpenLoop()
                                                             : GenerateClosedLoop());
@@ -105,9 +113,10 @@ Task<> Worker::GenerateClosedLoop() {
 // Arrivals are a Poisson process that does not depend on replies.
 Task<> Worker::GenerateOpenLoop() {
   const Options& options = context_.options;
-  const double mean_gap_seconds =
-      static_cast<double>(options.thread_count) / options.requests_per_second;
+  const size_t arrival_size = context_.model == ClientModel::kBlocking ? options.pipeline_depth : 1;
   const auto draw_gap = [&] {
+    const double mean_gap_seconds =
+        static_cast<double>(options.thread_count * arrival_size) / requests_per_second_;
     return std::chrono::round<Duration>(1s *
                                         (-std::log1p(-random_.DrawFraction()) * mean_gap_seconds));
   };
@@ -118,7 +127,9 @@ Task<> Worker::GenerateOpenLoop() {
     const MonotonicTime now = context_.runtime.Now();
     for (size_t count = 0; count < kMaxRequestsPerTurn && scheduled_at <= now; ++count) {
       statistics_.generator_lag.Record(now - scheduled_at);
-      BeginRequest(workload_.DrawCommand(random_), scheduled_at);
+      for (size_t index = 0; index < arrival_size; ++index) {
+        BeginRequest(workload_.DrawCommand(random_), scheduled_at);
+      }
       scheduled_at += draw_gap();
     }
     send_time =
@@ -175,6 +186,10 @@ void Worker::FinishAttempt(const AttemptResult& result) {
   CheckResponse(result);
   const Request& request = result.request;
   if (result.response.outcome == Outcome::kAcknowledged) {
+    if (context_.model != ClientModel::kPooled &&
+        result.finished_at - request.scheduled_at > context_.request_timeout) {
+      return AbandonRequest(request);
+    }
     return FinishRequest(request, /*is_acknowledged=*/true, result.finished_at);
   }
   if (result.response.outcome == Outcome::kRefused) return HandleRefusal(result);
@@ -221,17 +236,24 @@ void Worker::HandleRefusal(const AttemptResult& result) {
       return router_.RouteRequestTo(*target, request);
     }
   }
-  RetryRequest(request);
+  RetryRequestAfter(request, is_redirect ? 0s : context_.options.refusal_delay);
 }
 
-void Worker::RetryRequest(Request request) {
+void Worker::AbandonRequest(const Request& request) {
+  ++statistics_.events.counts[kTimeout];
+  FinishRequest(request, /*is_acknowledged=*/false, context_.runtime.Now());
+}
+
+void Worker::RetryRequest(Request request) { RetryRequestAfter(request, 0s); }
+
+void Worker::RetryRequestAfter(Request request, Duration min_delay) {
   const MonotonicTime now = context_.runtime.Now();
-  if (now - request.scheduled_at >= context_.options.request_timeout) {
-    ++statistics_.events.counts[kTimeout];
-    return FinishRequest(request, /*is_acknowledged=*/false, now);
+  if (now + min_delay - request.scheduled_at >= context_.request_timeout) {
+    return AbandonRequest(request);
   }
   request.is_asking = false;
-  const Duration delay = std::min(kMaxRetryDelay, request.retry_count++ * kRetryDelayStep);
+  const Duration delay =
+      std::max(min_delay, std::min(kMaxRetryDelay, request.retry_count++ * kRetryDelayStep));
   if (delay == 0s) return router_.RouteRequest(request);
   delayed_requests_.push({now + delay, request});
   request_delayed_.NotifyAll();

@@ -32,6 +32,8 @@ class Worker final : private RequestObserver {
   // Both require is_idle().
   void StartScan(std::shared_ptr<SharedScan> scan);
   void StartLoad();
+  // For an open loop.
+  void set_requests_per_second(uint32_t rate) { requests_per_second_ = rate; }
   // Stops generating; outstanding requests go on.
   void StopLoad() { generator_.CancelAll(); }
   bool is_idle() const { return generator_.empty() && outstanding_count_ == 0; }
@@ -49,6 +51,7 @@ class Worker final : private RequestObserver {
 
   void FinishAttempt(const AttemptResult& result) override;
   void RetryRequest(Request request) override;
+  void AbandonRequest(const Request& request) override;
   void RecordConnectionLoss(const Endpoint& endpoint, const Error& error) override;
 
   Task<> GenerateScan();
@@ -60,6 +63,7 @@ class Worker final : private RequestObserver {
   void BeginRequest(const Command& command, MonotonicTime scheduled_at);
   void FinishRequest(const Request& request, bool is_acknowledged, MonotonicTime now);
   void CheckResponse(const AttemptResult& result);
+  void RetryRequestAfter(Request request, Duration min_delay);
   void HandleRefusal(const AttemptResult& result);
   void RecordEvent(Event event, std::string description);
 
@@ -71,6 +75,7 @@ class Worker final : private RequestObserver {
   Statistics statistics_;
   StallTracker stall_tracker_;
   std::shared_ptr<SharedScan> scan_;  // Null during the load.
+  uint32_t requests_per_second_ = context_.options.requests_per_second;
   size_t outstanding_count_ = 0;
   Notifier request_finished_;
   std::priority_queue<DelayedRequest> delayed_requests_;
