@@ -27,6 +27,7 @@ _NORMAL_FACTOR = 0.5
 _NORMAL_SECONDS = 5
 _MAX_RECOVERY_SECONDS = 2
 _CAPACITY_SECONDS = 8
+_WARMUP_SECONDS = 15
 # Latency is normal while its p99 is within the gate, or within this multiple of the earlier p99.
 _LATENCY_GATE_MS = 10
 _NORMAL_LATENCY_RATIO = 2
@@ -102,6 +103,8 @@ class SaleShard:
             "--skip-read-back",
         )
         cluster.start_load(*self._data_flags, "--duration=0s").wait_for_report()
+        # Fills the caches, which takes minutes under the limits.
+        cluster.start_load(*self._data_flags, f"--duration={_WARMUP_SECONDS}s").wait_for_report()
         for name in cluster.node_names:
             self._limit_node(name)
 
