@@ -106,6 +106,8 @@ hgetdel HASH fields 2|COUNT NAME NAME
 hset HASH NAME VALUE|VALUE|LARGEVALUE
 zadd LEXKEY <3 NAME>
 zremrangebyrank ZSET|LEXKEY RANK RANK
+bzpopmin|bzpopmax ZSET [ZSET] TIMEOUT
+bzmpop TIMEOUT 2 ZSET ZSET min|max|max|x [count COUNT]
 dump KEY
 spop|srandmember SET [COUNT]
 hrandfield HASH [COUNT] [withvalues]
@@ -167,6 +169,7 @@ class CommandGenerator:
             "TTL": lambda: self.choose_value(
                 randint(1, 9) * 10**8, ["0", "-1", "x", str(2**63 - 1)]
             ),
+            "TIMEOUT": lambda: self.choose_value("0.001", ["1e-9", "-1", "x", "1e16", "inf", ""]),
             "TIME": lambda: self.choose_value(10**13 + randint(0, 3), ["0", "-1", "1", "x"]),
         }
 

@@ -33,6 +33,7 @@ EXACT_REQUESTS = parse_requests(f"""
     client getname | client setname name | client getname | client setname "a b"
     client setinfo lib-name library | client no-evict off | client no-touch off
     client capa unknown | client kill id 999999
+    client unblock 999999 | client unblock x | client unblock 1 x | client unblock 1 error x
     scan 0 type list | scan 0 type STREAM | scan 0 type other | scan 0 type string type list
     set "" 1 | keys ** | keys "" | del "" | config get MAXMEMORY-policy | command getkeys eval x 0
     watch absent | flushall | multi | ping | exec | set a 1 | watch a | flushall | multi | exec

@@ -129,6 +129,8 @@ inline constexpr MemberAccess kMemberAfterKey{2};
 inline constexpr MemberAccess kMemberAfterScore{3};
 inline constexpr MemberAccess kRankOfMember{2, /*reads_rank=*/true};
 
+struct BlockingState;
+
 struct CommandContext {
   Transaction& transaction;  // Has begun, with at least `keys`.
   Arguments arguments;
@@ -137,6 +139,7 @@ struct CommandContext {
   LoopPacer pacer{reply};  // For PaceLoop.
   // If set, PaceLoop fails with its error. It lets a script's limits end a long command.
   const absl::FunctionRef<Status()>* check_abort = nullptr;
+  BlockingState* blocking = nullptr;  // Null unless the request may wait. See blocking.h.
 };
 
 // Call it through ExecuteCommand.

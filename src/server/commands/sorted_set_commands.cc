@@ -1,10 +1,12 @@
 // Sorted-set commands on individual members.
 #include <cmath>
 
+#include "server/commands/blocking.h"
 #include "server/commands/collection_handlers.h"
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
 #include "server/commands/member_list.h"
+#include "server/commands/multi_key_pop.h"
 
 namespace pinkv {
 namespace {
@@ -126,15 +128,19 @@ Task<Status> HandleRank(CommandContext& context, Direction direction) {
   co_return {};
 }
 
-// Removes up to `count` members from the end at which `direction` starts, and writes their array.
+// How the popped members are written.
+enum class PopReply : uint8_t { kFlatArray, kNestedArray, kWithoutHeader };
+
+// Removes up to `count` members from the end at which `direction` starts.
 Task<Status> PopMembers(CommandContext& context, const Key& key, Direction direction,
-                        uint64_t count, bool nests_pairs) {
+                        uint64_t count, PopReply format) {
   Collection set(context.transaction, key, kSortedSet);
   CO_RETURN_IF_ERROR(co_await set.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
   const RankRange range = RankRange{0, member_count}.Slice(direction, 0, count);
-  const MemberWriter writer(context.reply, MemberParts::kNameAndScore, nests_pairs);
-  writer.WriteArrayHeader(range.size());
+  const MemberWriter writer(context.reply, MemberParts::kNameAndScore,
+                            format == PopReply::kNestedArray);
+  if (format != PopReply::kWithoutHeader) writer.WriteArrayHeader(range.size());
   CO_RETURN_IF_ERROR(CheckMemberChangeCount(range.size()));
   MemberList popped(context.reply.quota());
   const auto pop = [&](const CollectionMember& member) {
@@ -148,37 +154,32 @@ Task<Status> PopMembers(CommandContext& context, const Key& key, Direction direc
 
 Task<Status> HandlePop(CommandContext& context, Direction direction) {
   CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> count, ParsePopCount(context.arguments));
+  const bool nests_pairs = count && context.reply.is_resp3();
   co_return co_await PopMembers(context, context.keys[0], direction, count.value_or(1),
-                                count && context.reply.is_resp3());
+                                nests_pairs ? PopReply::kNestedArray : PopReply::kFlatArray);
 }
 
-Task<Status> HandleMultiPop(CommandContext& context) {
-  const Arguments options = context.arguments.subspan(2 + context.keys.size());
-  if (options.empty() || !(IsKeyword(options[0], "min") || IsKeyword(options[0], "max"))) {
-    co_return MakeUserError(kSyntaxError);
-  }
-  const Direction direction = IsKeyword(options[0], "min") ? kAscending : kDescending;
-  const bool has_count = options.size() >= 3 && IsKeyword(options[1], "count");
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t count,
-      ParseCountArgument(has_count ? options[2] : "1", 1, "ERR count should be greater than 0"));
-  if (options.size() != (has_count ? 3 : 1)) co_return MakeUserError(kSyntaxError);
-
-  for (const Key& key : context.keys) {
-    CO_ASSIGN_OR_RETURN(const auto info, FindKey(context.transaction, key, kSortedSet));
-    if (info) {
-      context.reply.WriteArrayHeader(2);
-      context.reply.WriteBulkString(key.name);
-      co_return co_await PopMembers(context, key, direction, count, /*nests_pairs=*/true);
-    }
-    CO_RETURN_IF_ERROR(co_await PaceLoop(context));
-  }
-  context.reply.WriteNullArray();
-  co_return {};
+Task<Status> HandleBlockingPop(CommandContext& context, Direction direction) {
+  CO_ASSIGN_OR_RETURN(const Duration timeout, ParseTimeoutSeconds(context.arguments.back()));
+  CO_ASSIGN_OR_RETURN(const Key* key,
+                      co_await SelectPoppedKey(context, context.keys.size(), kSortedSet, timeout));
+  if (key == nullptr) co_return {};
+  context.reply.WriteArrayHeader(3);
+  context.reply.WriteBulkString(key->name);
+  co_return co_await PopMembers(context, *key, direction, 1, PopReply::kWithoutHeader);
 }
 
-constexpr KeyCountErrors kPopKeyCountErrors{kInvalidKeyCountError, kInvalidKeyCountError};
-constexpr KeyPositions kPopKeys{.count_index = 1, .count_errors = &kPopKeyCountErrors};
+Task<Status> HandleMultiPop(CommandContext& context, bool is_blocking) {
+  CO_ASSIGN_OR_RETURN(const MultiPopOptions options,
+                      ParseMultiPopOptions(context, {"min", "max"}, is_blocking));
+  CO_ASSIGN_OR_RETURN(const Key* key, co_await SelectPoppedKey(context, context.keys.size(),
+                                                               kSortedSet, options.timeout));
+  if (key == nullptr) co_return {};
+  context.reply.WriteArrayHeader(2);
+  context.reply.WriteBulkString(key->name);
+  co_return co_await PopMembers(context, *key, options.direction, options.count,
+                                PopReply::kNestedArray);
+}
 
 constexpr Command kCommands[] = {
     {"zadd", -4, kFastInsert | CommandTrait::kVariadic, kOneKey, 0,
@@ -189,7 +190,13 @@ constexpr Command kCommands[] = {
      Bind<HandleMemberRemoval, kSortedSet>, kMemberAfterKey},
     {"zpopmin", -2, kFastWrite, kOneKey, 0, Bind<HandlePop, kAscending>},
     {"zpopmax", -2, kFastWrite, kOneKey, 0, Bind<HandlePop, kDescending>},
-    {"zmpop", -4, kSlowWrite, kPopKeys, 0, HandleMultiPop},
+    {"zmpop", -4, kSlowWrite, kMultiPopKeys, 0, Bind<HandleMultiPop, /*is_blocking=*/false>},
+    {"bzpopmin", -3, kFastWrite | CommandFlag::kBlocking, kKeysBeforeTimeout, 0,
+     Bind<HandleBlockingPop, kAscending>},
+    {"bzpopmax", -3, kFastWrite | CommandFlag::kBlocking, kKeysBeforeTimeout, 0,
+     Bind<HandleBlockingPop, kDescending>},
+    {"bzmpop", -5, kSlowWrite | CommandFlag::kBlocking, kBlockingMultiPopKeys, 0,
+     Bind<HandleMultiPop, /*is_blocking=*/true>},
     {"zscore", 3, kFastRead, kOneKey, 0, Bind<HandleMemberLookup, kSortedSet>, kMemberAfterKey},
     {"zmscore", -3, kFastRead | CommandTrait::kVariadic, kOneKey, 0,
      Bind<HandleMultiMemberLookup, kSortedSet>},

@@ -25,7 +25,6 @@ constexpr Feature kFeatures[] = {
     {"per-field TTLs",
      "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex "
      "httl"},
-    {"blocking pops", "bzmpop bzpopmax bzpopmin"},
     {"geospatial indexes",
      "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember "
      "georadiusbymember_ro geosearch geosearchstore"},

@@ -121,6 +121,29 @@ Task<Status> HandleKill(ServerRequest& request) {
   co_return {};
 }
 
+Task<Status> HandleUnblock(ServerRequest& request) {
+  using enum BlockedClient::UnblockMode;
+  const Arguments arguments = request.arguments;
+  const std::string_view reason = arguments.size() == 4 ? arguments[3] : "timeout";
+  const auto mode = IsKeyword(reason, "error") ? kError : kTimeout;
+  if (mode == kTimeout && !IsKeyword(reason, "timeout")) {
+    co_return MakeUserError("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+  }
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParseIntegerArgument(arguments[2]));
+  const auto find_blocked_client = [&sessions = request.session.port.sessions, id] {
+    const auto entry = sessions.find(id);
+    return entry != sessions.end() ? entry->second->blocked : nullptr;
+  };
+  const BlockedClient* target = find_blocked_client();
+  const bool is_blocked = target != nullptr && target->unblock_mode() == kNone;
+  request.reply.WriteInteger(is_blocked);
+  if (!is_blocked) co_return {};
+  ApplyOnCommit(request.session, [find_blocked_client, mode] {
+    if (BlockedClient* client = find_blocked_client()) client->Unblock(mode);
+  });
+  co_return {};
+}
+
 // Neither clients nor keys are ever evicted, so NO-EVICT and NO-TOUCH change only a flag.
 template <bool ClientSession::* kFlag>
 Task<Status> HandleEvictionMode(ServerRequest& request) {
@@ -151,6 +174,7 @@ constexpr ServerCommand kCommands[] = {
     {"client|info", 2, kFlags, kCategory, HandleInfo},
     {"client|list", -2, kAdminFlags, kCategory, HandleList},
     {"client|kill", -3, kAdminFlags, kCategory, HandleKill},
+    {"client|unblock", -3, kAdminFlags, kCategory, HandleUnblock},
     {"client|no-evict", 3, kAdminFlags, kCategory,
      HandleEvictionMode<&ClientSession::is_exempt_from_eviction>},
     {"client|no-touch", 3, kFlags, kCategory, HandleEvictionMode<&ClientSession::skips_touch>},

@@ -117,6 +117,7 @@ constexpr Attribute kAttributes[] = {
 std::string FormatClientFlags(const ClientSession& session) {
   std::string flags;
   if (session.multi) flags += 'x';
+  if (session.blocked != nullptr) flags += 'b';
   if (session.watch && session.watch->is_written()) flags += 'd';
   if (session.allows_replica_reads) flags += 'r';
   if (session.is_exempt_from_eviction) flags += 'e';

@@ -49,6 +49,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     guards.Spawn(RestartRequestsAfterHandover(port));
     guards.Spawn(CloseRedirectedConnectionsBeforePromotion(port));
     guards.Spawn(RedirectStalledReplicaReads(port));
+    guards.Spawn(RedirectBlockedClients(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
   }
   if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));

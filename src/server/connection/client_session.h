@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "server/connection/access_control.h"
+#include "server/connection/blocked_clients.h"
 #include "server/connection/exec_effects.h"
 #include "server/connection/reply_queue.h"
 #include "server/connection/request_batch.h"
@@ -53,7 +54,8 @@ struct ClientPort {
                        context.script_closing_scope};
   std::map<uint64_t, ClientSession*> sessions;  // By id.
   size_t connection_count = 0;
-  size_t blocked_connection_count = 0;  // In WAIT or WAITAOF.
+  size_t blocked_connection_count = 0;
+  WaiterQueues waiter_queues;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t http_connection_count = 0;
@@ -117,6 +119,8 @@ struct ClientSession final : ClientState {
   }
   Task<> WaitForEarlierReplies() override { return replies.WaitUntilEmpty(); }
   bool HasUnfinishedRequest() const {
+    // A wait for keys may never end, and has no effect until it does.
+    if (blocked != nullptr && replies.IsIdle()) return false;
     return !socket.input().empty() || multi || !replies.IsIdle();
   }
   // Whether the running request, or else the last one, may write.
@@ -146,6 +150,10 @@ struct ClientSession final : ClientState {
   const Command* last_command = nullptr;
   bool may_request_write = false;  // Of the last EXEC or PINKV, whose flags do not tell.
   MonotonicTime last_input_time = port.context.runtime.Now();
+  CommitGroup::Client commit_group_client;
+  BlockedClient* blocked = nullptr;                  // Set while the running request waits.
+  MonotonicTime wakeup_time = MonotonicTime::min();  // Of the last request that has blocked.
+  bool has_peer_closed = false;
 
   // The watches of the running EXEC and of those whose blocks did not run, oldest first. A client
   // that has missed the reply may send the block again, so each lasts until that is delivered.

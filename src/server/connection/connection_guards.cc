@@ -19,6 +19,8 @@ constexpr Duration kHttpLogInterval = 1min;
 Task<> CancelAbandonedReads(ClientSession& session) {
   Runtime& runtime = session.port.context.runtime;
   co_await session.socket.WaitForPeerClose();
+  session.has_peer_closed = true;
+  if (session.blocked != nullptr) session.blocked->Wake();
   // The client may send its block on a new connection while this one still has a reply to wait for.
   if (session.watch) session.watch->AbandonLoggedWatch();
   for (const ExecWatch& entry : session.exec_watches) entry.watch->AbandonLoggedWatch();

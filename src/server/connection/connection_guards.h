@@ -8,7 +8,7 @@ namespace pinkv {
 // Closes the connection, which cancels its running request, if that only reads and the client has
 // left. A client that has merely shut down its sending side looks the same until a reply fails, so
 // each request has kAbandonedRequestTimeout to finish. Writes always finish. It also abandons
-// the watches of a client that has left.
+// the watches and the blocking command of a client that has left.
 Task<> CancelAbandonedReads(ClientSession& session);
 inline constexpr Duration kAbandonedRequestTimeout = 1s;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/commands/arguments.h"
+#include "server/commands/blocking.h"
 #include "server/connection/client_session.h"
 
 namespace pinkv {
@@ -46,14 +47,12 @@ Task<Status> HandleRole(ServerRequest& request) {
 // committed, and returns the number of replicas that have them on disk.
 Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments arguments) {
   CO_ASSIGN_OR_RETURN(const int64_t required_count, ParseIntegerArgument(arguments[0]));
-  CO_ASSIGN_OR_RETURN(
-      int64_t timeout_ms,
-      ParseIntegerArgument(arguments[1], "ERR timeout is not an integer or out of range"));
-  if (timeout_ms < 0) co_return MakeUserError("ERR timeout is negative");
-  if (timeout_ms == 0 || timeout_ms > kMaxWaitTimeout / 1ms) timeout_ms = kMaxWaitTimeout / 1ms;
+  CO_ASSIGN_OR_RETURN(Duration timeout, ParseTimeoutMillis(arguments[1]));
+  if (timeout == 0s || timeout > kMaxWaitTimeout) timeout = kMaxWaitTimeout;
 
   const ClientContext& context = request.context;
-  const MonotonicTime deadline = context.runtime.Now() + timeout_ms * 1ms;
+  const MonotonicTime deadline = context.runtime.Now() + timeout;
+  const BlockedClient blocked(request.session);
   co_await request.session.replies.WaitUntilEmpty();
   const LogAddress address = request.session.replies.last_write_address();
   const bool has_written = address != LogAddress{};
@@ -67,7 +66,11 @@ Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments argument
     });
     // A commit implies one replica, even if this copy has handed over its role since.
     if (has_written) count = std::max<int64_t>(count, 1);
-    if (count >= required_count || context.runtime.Now() >= deadline || context.copy == nullptr ||
+    if (blocked.unblock_mode() == BlockedClient::UnblockMode::kError) {
+      co_return MakeUserError(kUnblockedError);
+    }
+    if (count >= required_count || blocked.unblock_mode() == BlockedClient::UnblockMode::kTimeout ||
+        context.runtime.Now() >= deadline || context.copy == nullptr ||
         !IsReportedAsPrimary(context)) {
       co_return count;
     }

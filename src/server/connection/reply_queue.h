@@ -91,8 +91,13 @@ class ReplyQueue final : private BarrierWatcher {
   // Holds the redirect of the running request until `deadline`, or until the next call.
   void HoldRunningReply(MonotonicTime deadline);
 
-  // For a request whose task has been cancelled. Has no effect between requests.
+  // For a request whose task has been cancelled, or that blocks. Has no effect between requests.
   void DiscardRunningReply();
+  // Continues a request after DiscardRunningReply, with its earlier `writer`.
+  void ReopenWriter(ReplyWriter& writer) {
+    has_writer_ = true;
+    writer.Restart();
+  }
 
   // While true, the connection executes no request.
   bool IsFull() const {

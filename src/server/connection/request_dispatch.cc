@@ -38,10 +38,7 @@ Task<Status> ExecuteShardCommand(ServerRequest& request) {
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   ServerRequest server_request{request, session, session.port.context, reply, {}};
-  const size_t blocked_count = request.command->flags & CommandFlag::kBlocking ? 1 : 0;
   ClientPort& port = session.port;
-  port.blocked_connection_count += blocked_count;
-  const absl::Cleanup unblock = [&] { port.blocked_connection_count -= blocked_count; };
   const bool is_shard_command =
       port.context.copy != nullptr && AccessesWholeShard(*request.command);
   const Status status = co_await (is_shard_command ? ExecuteShardCommand(server_request)
@@ -139,6 +136,9 @@ Task<ReplyCondition> CommitExecEffects(ClientSession& session, ExecEffects& effe
 Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& request,
                                     ReplyWriter& reply) {
   if (request.command->handler != nullptr) {
+    if (request.command->HasFlag(CommandFlag::kBlocking)) [[unlikely]] {
+      return ExecuteBlockingRequest(session, request, reply);
+    }
     return session.port.executor.Execute(session, request, reply);
   }
   return IsScriptWithKeys(request) ? ExecuteScriptWithKeys(session, request, reply)

@@ -179,7 +179,7 @@ void RequestPipeline::BeginBatch() {
   is_in_commit_group_ = store != nullptr;
   needs_data_ = false;
   if (store == nullptr) return;
-  store->commit_group().RecordArrival(commit_group_client_);
+  store->commit_group().RecordArrival(session_.commit_group_client);
   if (std::exchange(has_unrecorded_input_, false)) {
     port_.context.copy->replicator.RecordInput(requests().has_time_dependent_write());
   }
@@ -238,7 +238,8 @@ Task<> RequestPipeline::RunBatch() {
     if (duration >= kSlowLogThreshold) LogSlowRequest(request, duration);
   }
   request_index_.reset();
-  if (is_in_commit_group_) port_.FindStore()->commit_group().RecordCompletion(commit_group_client_);
+  if (is_in_commit_group_)
+    port_.FindStore()->commit_group().RecordCompletion(session_.commit_group_client);
   if (batch_.rejection() && !replies.is_closed()) co_await RejectRequest(*batch_.rejection());
   if (large_batch_) co_await ReleaseLargeBatch();
   FinishBatch();
@@ -310,6 +311,7 @@ Task<> RequestPipeline::WaitForOutputCapacity() {
 
 void RequestPipeline::SampleSlot(const Request& request, const ReplyCondition& condition,
                                  uint32_t weight, MonotonicTime start_time, size_t reply_bytes) {
+  start_time = std::max(start_time, session_.wakeup_time);
   const bool has_keys = !request.keys.empty();
   // EXEC has the slot of its block.
   if (!has_keys && (condition.kind == ReplyCondition::kNone || !condition.is_refusable)) return;
@@ -320,6 +322,7 @@ void RequestPipeline::SampleSlot(const Request& request, const ReplyCondition& c
 
 // Input waits in the kernel for the next tick, for a time that is uniform within the interval.
 MonotonicTime RequestPipeline::EstimateArrivalTime() {
+  if (session_.wakeup_time > session_.last_input_time) return session_.wakeup_time;
   if (tick_ == nullptr || !tick_->is_active() || port_.context.copy == nullptr) {
     return session_.last_input_time;
   }

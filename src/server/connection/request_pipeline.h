@@ -82,7 +82,6 @@ class RequestPipeline final : public RequestScheduler::Entry,
   Runtime& runtime_;
   Socket& socket_;
   InputTick* const tick_ = runtime_.FindInputTick();
-  CommitGroup::Client commit_group_client_;
   bool has_unrecorded_input_ = true;  // See Replicator::RecordInput.
   bool needs_data_ = false;
   bool is_restricted_ = false;  // The batch was parsed before a login.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/pacing/input_tick.h"
+#include "server/commands/blocking.h"
 #include "server/commands/member_prefetch.h"
 
 namespace pinkv {
@@ -140,7 +141,8 @@ RequestExecutor::RequestExecutor(Runtime& runtime, RequestRouter& router, Served
 }
 
 Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request& request,
-                                              ReplyWriter& reply, const Procedure* procedure) {
+                                              ReplyWriter& reply, const Procedure* procedure,
+                                              BlockingState* blocking) {
   RunningRequest running(request, procedure, copy_,
                          staging_limiter_ ? &*staging_limiter_ : nullptr);
   while (true) {
@@ -164,9 +166,15 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     if (status && !running.TryReserveStaging()) continue;
 
     CommandContext context{transaction, request.arguments, request.keys, reply};
+    context.blocking = blocking;
+    if (blocking != nullptr) blocking->condition.reset();
     if (status && procedure == nullptr) status = co_await ExecuteCommand(*request.command, context);
     if (status && procedure != nullptr) status = co_await procedure->run(context);
     if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();
+    if (blocking != nullptr && status && blocking->MustRollBack() && transaction.CheckCanCommit()) {
+      reply.Truncate(0);
+      co_return {};
+    }
     if (status) [[likely]] {
       Result<ReplyCondition> condition = CommitTransaction(client, transaction, role);
       if (condition) co_return *condition;

@@ -40,9 +40,11 @@ class RequestExecutor {
 
   // Runs the data command of `request`, or else `procedure` on the slot and keys of `request`. An
   // attempt that a role or ownership change aborts has no effect, so it is admitted again. The
-  // arguments outlive the task, which can be cancelled without an effect until it returns.
+  // arguments outlive the task, which can be cancelled without an effect until it returns. If
+  // `blocking` demands a rollback, it returns without a reply.
   Task<ReplyCondition> Execute(ClientState& client, const Request& request, ReplyWriter& reply,
-                               const Procedure* procedure = nullptr);
+                               const Procedure* procedure = nullptr,
+                               BlockingState* blocking = nullptr);
 
   // Ends `transaction`, which was admitted in `role`. Fails with kUnavailable if the request must
   // be admitted again.

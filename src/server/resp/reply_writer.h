@@ -39,6 +39,8 @@ class ReplyWriter {
     output_.resize(start_ + offset);
     announced_size_ = 0;
   }
+  // Continues at the end of the string, which may have changed since Truncate(0).
+  void Restart() { start_ = output_.size(); }
   // Makes CheckSize count the next `byte_count` bytes before they are written. Of many long values
   // that are written in steps, it refuses some at their start instead of all near their end.
   void AnnounceBytes(size_t byte_count) { announced_size_ = size() + byte_count; }

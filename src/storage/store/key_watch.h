@@ -1,4 +1,5 @@
-// Detects modifications of keys, for WATCH. Writes pay for it only while some watch exists.
+// Detects modifications of keys, for WATCH and for blocked clients. Writes pay for it only while
+// some watch exists.
 #pragma once
 
 #include <limits>
@@ -46,6 +47,8 @@ class KeyWatch {
   void AbandonLoggedWatch();
   // Transaction::IsModified also considers expiry.
   bool is_written() const { return watcher_->is_modified; }
+  // `notifier` outlives the watch, and is notified when is_written becomes true.
+  void SetNotifier(Notifier& notifier) { watcher_->notifier = &notifier; }
   size_t key_count() const { return key_count_; }
 
  private:

@@ -25,6 +25,7 @@ void WatchTable::AddObject(Watcher& watcher, ObjectId id) {
 
 void WatchTable::ReleaseWatcher(Executor& executor, std::unique_ptr<Watcher> watcher) {
   watcher->unlink();
+  watcher->notifier = nullptr;
   const size_t count = std::min(watcher->objects.size(), kRemovalsPerStep);
   released_.push_front(std::move(watcher));
   RemoveReleasedObjects(count + 1);
@@ -37,21 +38,22 @@ void WatchTable::MarkModified(ObjectId id) {
   const auto first = entries_.lower_bound({ConvertId(id), 0});
   auto last = first;
   for (; last != entries_.end() && last->first.first == ConvertId(id); ++last) {
-    last->second->is_modified = true;
+    last->second->MarkModified();
   }
   entries_.erase(first, last);
 }
 
 void WatchTable::MarkAllModified() {
-  for (Watcher& watcher : watchers_) watcher.is_modified = true;
+  for (Watcher& watcher : watchers_) watcher.MarkModified();
 }
 
 void WatchTable::MarkSlotsModified(const SlotSet& invalidated_slots, const SlotSet& cleared_slots) {
   for (Watcher& watcher : watchers_) {
     for (const auto& [slot, has_existing_key] : watcher.has_existing_key) {
       if (watcher.is_modified) break;
-      watcher.is_modified =
-          invalidated_slots.Contains(slot) || (has_existing_key && cleared_slots.Contains(slot));
+      if (invalidated_slots.Contains(slot) || (has_existing_key && cleared_slots.Contains(slot))) {
+        watcher.MarkModified();
+      }
     }
   }
 }

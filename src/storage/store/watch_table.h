@@ -13,6 +13,7 @@
 
 #include "base/memory_quota.h"
 #include "base/slots.h"
+#include "runtime/async/synchronization.h"
 #include "runtime/async/task_scope.h"
 #include "storage/store/key.h"
 
@@ -22,8 +23,14 @@ namespace pinkv {
 struct Watcher : IntrusiveListHook {
   using Id = std::pair<uint64_t, uint64_t>;
 
+  void MarkModified() {
+    is_modified = true;
+    if (notifier != nullptr) notifier->NotifyAll();
+  }
+
   uint64_t serial_number = 0;
   bool is_modified = false;
+  Notifier* notifier = nullptr;
   absl::btree_set<Id> objects;
   // For each slot of those objects: whether one of them existed when it was added.
   absl::btree_map<SlotId, bool> has_existing_key;

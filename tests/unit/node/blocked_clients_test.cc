@@ -1,0 +1,225 @@
+// The wait of a blocking command: its order, its end, and its redirects.
+#include "client_fixture.h"
+
+namespace pinkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class BlockedClientsTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    primary_ = GetPrimary();
+    writer_.emplace(Connect(primary_));
+    ASSERT_EQ(writer_->Call("PING"), "PONG");
+    port_ = &GetNewestSession(primary_).port;
+  }
+
+  TestClient StartBlocked(const std::string& command) {
+    TestClient client = Connect(primary_);
+    const size_t blocked_count = port_->blocked_connection_count;
+    client.Send(command);
+    simulation_.RunFor(20ms);
+    EXPECT_EQ(port_->blocked_connection_count, blocked_count + 1) << command;
+    return client;
+  }
+
+  uint64_t GetNewestId() { return GetNewestSession(primary_).id; }
+
+  Endpoint primary_;
+  std::optional<TestClient> writer_;
+  ClientPort* port_ = nullptr;
+};
+
+TEST_F(BlockedClientsTest, WaitersAreServedInArrivalOrder) {
+  std::deque<TestClient> clients;
+  for (int index = 0; index < 4; ++index) clients.push_back(StartBlocked("BZPOPMIN b 0"));
+  ASSERT_EQ(writer_->Call("ZADD b 1 x 2 y"), "2");
+  EXPECT_EQ(clients[0].Receive(), "[b x 1]");
+  EXPECT_EQ(clients[1].Receive(), "[b y 2]");
+  EXPECT_EQ(port_->blocked_connection_count, 2);
+  ASSERT_EQ(writer_->Call("ZADD b 3 z 4 w 5 v"), "3");
+  EXPECT_EQ(clients[2].Receive(), "[b z 3]");
+  EXPECT_EQ(clients[3].Receive(), "[b w 4]");
+  EXPECT_EQ(writer_->Call("ZRANGE b 0 -1"), "[v]");
+}
+
+TEST_F(BlockedClientsTest, NewRequestDoesNotOvertakeAWokenClient) {
+  TestClient first = StartBlocked("BZPOPMIN b 0");
+  TestClient second = StartBlocked("BZPOPMIN b 0");
+  EXPECT_THAT(writer_->CallPipeline({"ZADD b 1 x 2 y 3 z", "BZPOPMIN b 0"}),
+              ElementsAre("3", "[b z 3]"));
+  EXPECT_EQ(first.Receive(), "[b x 1]");
+  EXPECT_EQ(second.Receive(), "[b y 2]");
+}
+
+TEST_F(BlockedClientsTest, PopSharesTheCommitOfTheWriteThatWokeIt) {
+  TestClient client = StartBlocked("BZPOPMIN b 0");
+  ASSERT_EQ(writer_->Call("ZADD b 1 x"), "1");
+  const Store& store = *port_->FindStore();
+  EXPECT_EQ(store.applied().address, store.GetPendingEnd());
+  EXPECT_EQ(port_->blocked_connection_count, 0);
+  EXPECT_EQ(client.Receive(), "[b x 1]");
+}
+
+TEST_F(BlockedClientsTest, ClientOfSeveralKeysPassesOnWhatItDoesNotTake) {
+  TestClient first = StartBlocked("BZPOPMAX {b}1 {b}2 {b}1 0");
+  TestClient second = StartBlocked("BZMPOP 0 1 {b}2 MIN COUNT 5");
+  writer_->CallPipeline({"MULTI", "ZADD {b}2 1 x 2 y", "ZADD {b}1 3 z", "EXEC"});
+  EXPECT_EQ(first.Receive(), "[{b}1 z 3]");
+  EXPECT_EQ(second.Receive(), "[{b}2 [[x 1] [y 2]]]");
+}
+
+TEST_F(BlockedClientsTest, OnlyAKeyOfItsTypeEndsTheWait) {
+  TestClient client = StartBlocked("BZPOPMIN b 0");
+  writer_->CallPipeline({"MULTI", "ZADD b 1 x", "DEL b", "EXEC", "SET b text", "ZADD {b}2 2 y"});
+  EXPECT_EQ(port_->blocked_connection_count, 1);
+  EXPECT_THAT(writer_->Call("BZPOPMIN b 0"), StartsWith("WRONGTYPE"));
+  ASSERT_EQ(writer_->Call("RENAME {b}2 b"), "OK");
+  EXPECT_EQ(client.Receive(), "[b y 2]");
+}
+
+TEST_F(BlockedClientsTest, UndeclaredKeyOfAScriptEndsTheWait) {
+  TestClient client = StartBlocked("BZPOPMIN {b}2 0");
+  ASSERT_EQ(writer_->Call("EVAL return(redis.call('zadd','{b}2',1,'x')) 1 b"), "1");
+  EXPECT_EQ(client.Receive(), "[{b}2 x 1]");
+}
+
+TEST_F(BlockedClientsTest, MultiAndScriptsDoNotBlock) {
+  EXPECT_EQ(writer_->CallPipeline({"MULTI", "BZPOPMIN b 0", "EXEC"}).back(), "[nil]");
+  EXPECT_EQ(writer_->Call("EVAL return(redis.call('bzpopmin','b',0)) 1 b"), "nil");
+}
+
+TEST_F(BlockedClientsTest, TimeoutCountsFromTheStartAndKeepsThePipelineOrder) {
+  TestClient first = Connect(primary_);
+  const MonotonicTime start_time = machine_.Now();
+  for (const char* command : {"SET c 1", "BZPOPMIN b 1.5", "GET c"}) first.Send(command);
+  ASSERT_EQ(first.Receive(), "OK");
+  TestClient second = StartBlocked("BZPOPMIN b 0");
+  simulation_.RunFor(1s);
+  writer_->CallPipeline({"SET b text", "DEL b", "SET c 2"});
+  EXPECT_THAT(ReceiveReplies(first, 2), ElementsAre("nil", "2"));
+  EXPECT_GE(machine_.Now() - start_time, 1500ms);
+  EXPECT_LT(machine_.Now() - start_time, 1600ms);
+  ASSERT_EQ(writer_->Call("ZADD b 1 x"), "1");
+  EXPECT_EQ(second.Receive(), "[b x 1]");
+}
+
+TEST_F(BlockedClientsTest, ClientThatHasGoneConsumesNothing) {
+  std::optional<TestClient> closed = StartBlocked("BZPOPMIN b 0");
+  TestClient killed = StartBlocked("BZPOPMIN b 0");
+  const uint64_t killed_id = GetNewestId();
+  TestClient remaining = StartBlocked("BZPOPMIN b 0");
+  closed.reset();
+  simulation_.RunFor(5ms);
+  EXPECT_THAT(
+      writer_->CallPipeline({fmt::format("CLIENT KILL ID {}", killed_id), "ZADD b 1 x 2 y"}),
+      ElementsAre("1", "2"));
+  EXPECT_EQ(remaining.Receive(), "[b x 1]");
+  EXPECT_EQ(writer_->Call("ZRANGE b 0 -1"), "[y]");
+}
+
+TEST_F(BlockedClientsTest, ClientThatLeavesDuringItsAttemptConsumesNothing) {
+  std::optional<TestClient> client = StartBlocked("BZPOPMIN b 0");
+  Store& store = *port_->FindStore();
+  const Key key = PrepareKey(store, ComputeSlot("b"), "b");
+  // The write is read first, and the lock is taken before the woken client runs.
+  std::optional<Transaction> holder;
+  writer_->Send("ZADD b 1 x");
+  Notifier written(*node_machines_[primary_.host]);
+  const auto lock_key = [&]() -> Task<Status> {
+    KeyWatch watch(store);
+    watch.SetNotifier(written);
+    CO_RETURN_IF_ERROR(watch.Add(ComputeSlot("b"), key));
+    // A newer watch is notified later.
+    CO_RETURN_IF_ERROR(GetNewestSession(primary_).blocked->WatchKeys());
+    co_await written.Wait();
+    co_return co_await holder.emplace(store, ComputeSlot("b"), std::span(&key, 1)).Begin();
+  };
+  ASSERT_TRUE(simulation_.RunTask(*node_machines_[primary_.host], lock_key()));
+  ASSERT_EQ(writer_->Receive(), "1");
+  ASSERT_EQ(port_->blocked_connection_count, 1);
+  client.reset();
+  simulation_.RunFor(20ms);
+  holder.reset();
+  EXPECT_EQ(writer_->Call("ZRANGE b 0 -1"), "[x]");
+}
+
+TEST_F(BlockedClientsTest, ClientCommandsSeeAndEndTheWait) {
+  for (const auto& [command, timeout_reply] :
+       {std::pair{"BZPOPMIN b 0", "nil"}, {"WAIT 3 0", "2"}}) {
+    for (const std::string reason : {"TIMEOUT", "ERROR"}) {
+      TestClient client = StartBlocked(command);
+      const uint64_t id = GetNewestId();
+      EXPECT_THAT(writer_->Call("CLIENT LIST FLAGS b"), StartsWith(fmt::format("id={} ", id)));
+      EXPECT_THAT(writer_->Call("INFO clients"), HasSubstr("blocked_clients:1\r\n"));
+      const std::string unblock = fmt::format("CLIENT UNBLOCK {} {}", id, reason);
+      EXPECT_THAT(writer_->CallPipeline({unblock, unblock}), ElementsAre("1", "0"));
+      EXPECT_EQ(client.Receive(), reason == "ERROR" ? kUnblockedError : timeout_reply);
+      EXPECT_EQ(writer_->Call("CLIENT LIST FLAGS b"), "");
+    }
+  }
+}
+
+TEST_F(BlockedClientsTest, WaitingClientGetsPushesAndDelaysNoDrain) {
+  TestClient client = StartBlocked("BZPOPMIN b 0");
+  client.Send("PING");
+  ClientSession& session = GetNewestSession(primary_);
+  session.replies.AddPush("+push\r\n");
+  EXPECT_EQ(client.Receive(), "push");
+  EXPECT_FALSE(session.HasUnfinishedRequest());
+  ASSERT_EQ(writer_->Call("ZADD b 1 x"), "1");
+  EXPECT_THAT(ReceiveReplies(client, 2), ElementsAre("[b x 1]", "PONG"));
+}
+
+TEST_F(BlockedClientsTest, EarlierRefusalIsNotHeldByTheWait) {
+  TestClient client = Connect(primary_);
+  for (const char* command : {"SET a 1", "SET a 2", "BZPOPMIN b 0"}) client.Send(command);
+  EXPECT_THAT(ReceiveReplies(client, 2), testing::Each(StartsWith("MOVED")));
+}
+
+TEST_F(BlockedClientsTest, TooManyKeysAreRefused) {
+  std::string command = "BZPOPMIN";
+  for (int index = 0; index <= 4096; ++index) command += fmt::format(" {{b}}{}", index);
+  EXPECT_EQ(writer_->Call(command + " 0"),
+            "ERR a command can wait for at most 4096 keys, not 4097");
+  EXPECT_EQ(port_->blocked_connection_count, 0);
+}
+
+TEST_F(BlockedClientsTest, HandoverRedirectsEveryWaiter) {
+  std::deque<TestClient> clients;
+  for (int index = 0; index < 3; ++index) clients.push_back(StartBlocked("BZPOPMIN b 0"));
+  const Endpoint target = GetReplica();
+  MovePrimary(target);
+  for (TestClient& client : clients) EXPECT_EQ(client.Receive(), "MOVED 3300 " + target.ToString());
+}
+
+TEST_F(BlockedClientsTest, MigrationRedirectsOnlyTheWaitersOfItsSlots) {
+  TestClient moved = StartBlocked("BZPOPMIN b 0");
+  TestClient staying = StartBlocked("BZPOPMIN c 0");
+  Connect({"n1", 7000}).Call("PINKV MIGRATE 3300 1");
+  EXPECT_EQ(moved.Receive(), "MOVED 3300 " + GetPrimary(1).ToString());
+  ASSERT_EQ(writer_->Call("ZADD c 1 x"), "1");
+  EXPECT_EQ(staying.Receive(), "[c x 1]");
+}
+
+TEST_F(BlockedClientsTest, DeposedPrimaryNeitherPopsNorConfirmsATimeout) {
+  TestClient unlimited = StartBlocked("BZPOPMIN b 0");
+  TestClient limited = StartBlocked("BZPOPMIN c 0.2");
+  IsolateNode(primary_.host);
+  writer_->Send("ZADD b 1 uncommitted");
+  simulation_.RunFor(5s);
+  ASSERT_NE(GetPrimary(), primary_);
+  TestClient successor = Connect(GetPrimary());
+  ASSERT_EQ(successor.Call("ZADD b 1 x"), "1");
+  simulation_.network().HealLinks();
+  EXPECT_THAT(unlimited.Receive(), testing::AnyOf(StartsWith("MOVED"), kClosed));
+  EXPECT_THAT(limited.Receive(), StartsWith("MOVED"));
+  EXPECT_EQ(successor.Call("ZRANGE b 0 -1"), "[x]");
+}
+
+}  // namespace
+}  // namespace pinkv
