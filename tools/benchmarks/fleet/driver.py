@@ -26,7 +26,7 @@ from benchmarks.results import (
 from harness import JsonObject, wait_until
 
 _SIMPLE_STEP_NAMES = ("load", "warm", "closed", "capacity", "read-back")
-_IDLE_PROBE_SECONDS = 3
+_IDLE_PROBE_SECONDS = 5
 # A VM can pause repeatedly in the 6 s after a generator has freed its copy of the model file.
 _RAMP_SECONDS = 10
 _HEALTH_TIMEOUT_SECONDS = 600

@@ -45,11 +45,13 @@ class TrialReport:
         self._fleet = fleet
         self._measurements = measurements
         self._link_limit = link_limit
-        # A median over servers and seconds, so that one pause of a machine cannot widen the gates.
+        # Each server's best second, so that the pauses of a machine cannot widen the gates.
+        seconds = [
+            (start, start + 1) for start in range(math.ceil(idle_span[0]), int(idle_span[1]))
+        ]
         self._idle_echo_ms = statistics.median_low(
-            measurements.compute_echo_p99((idle_span[0] + index, idle_span[0] + index + 1), [node])
+            min(measurements.compute_echo_p99(second, [node]) for second in seconds)
             for node in measurements.servers
-            for index in range(round(idle_span[1] - idle_span[0]))
         )
         is_remote = set(fleet.server_hosts) != set(fleet.load_hosts)
         allowance_ms = 2 * self._idle_echo_ms if is_remote else 0
