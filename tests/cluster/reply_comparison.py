@@ -59,7 +59,7 @@ class WireConnection:
         wire_type, payload = self.connection.read_token()
         if wire_type in ("_", "$-1", "*-1"):
             return Reply(wire_type, None)
-        if wire_type in ("*", "~", "%"):
+        if wire_type in ("*", "~", "%", ">"):
             count = int(payload) * (2 if wire_type == "%" else 1)
             return Reply(wire_type, [self.read_reply() for _ in range(count)])
         return Reply(wire_type, payload.decode("latin-1"))

@@ -65,7 +65,7 @@ def test_kill_stops_a_script_that_has_written(cluster):
         ("local function f() return (('a'):gsub('.', f)) end f()", "stack overflow"),
         ("return redis.call('FLUSHALL')", "not allowed from script"),
         ("return redis.call('rpush', 'a', 1)", "'rpush' is not supported: pinkv has no lists"),
-        ("return redis.call('CONFIG', 'SET')", r"'config\|SET' is not supported"),
+        ("return redis.call('CONFIG', 'REWRITE')", r"'config\|REWRITE' is not supported"),
         ("return redis.call('MONITOR')", "pinkv has no command tracing"),
         ("return redis.call('nothing')", "unknown command 'nothing'"),
         ("return redis.call('GET', 'a')", "numkeys is 0"),

@@ -42,7 +42,7 @@ class Connection:
     """One connection to HOST:PORT.
 
     Simple strings are returned as str, bulk and verbatim strings as bytes, maps as dict, and
-    arrays and sets as list. Like `pinkv`, it uses PINKV_TLS_CA_FILE and PINKV_ADMIN_PASSWORD.
+    other aggregates as list. Like `pinkv`, it uses PINKV_TLS_CA_FILE and PINKV_ADMIN_PASSWORD.
     """
 
     def __init__(
@@ -104,7 +104,7 @@ class Connection:
                 return text
             case "=":
                 return text.partition(b":")[2]
-            case "*" | "~":
+            case "*" | "~" | ">":
                 return [self.read_reply() for _ in range(int(text))]
             case "%":
                 return {self.read_reply(): self.read_reply() for _ in range(int(text))}

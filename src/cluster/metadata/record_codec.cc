@@ -65,10 +65,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveSettings, archive_id, url
 void to_json(Json& nlohmann_json_j, const ClusterRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_CLUSTER_FIELDS)
   if (nlohmann_json_t.archive) NLOHMANN_JSON_TO(archive)
+  if (nlohmann_json_t.keyspace_events) NLOHMANN_JSON_TO(keyspace_events)
 }
 void from_json(const Json& nlohmann_json_j, ClusterRecord& nlohmann_json_t) {
   const ClusterRecord nlohmann_json_default_obj;
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, PINKV_CLUSTER_FIELDS, archive)
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, PINKV_CLUSTER_FIELDS, keyspace_events,
+                      archive)
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)

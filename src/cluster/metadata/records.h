@@ -63,6 +63,7 @@ struct ClusterRecord {
   // No node below this format level can start. Releases before 0.4 leave it at 0.
   uint32_t min_format_level = 0;
   std::optional<ArchiveSettings> archive{};
+  std::optional<std::string> keyspace_events{};  // From CONFIG SET. Requires format level 5.
 };
 
 // A data format is written only once every node has the level that introduced it.

@@ -11,6 +11,7 @@
 #include "cluster/placement/copy_moves.h"
 #include "node/admin/archive_settings.h"
 #include "node/admin/cluster_status.h"
+#include "node/admin/cluster_update.h"
 #include "node/admin/copy_verifier.h"
 #include "node/admin/disk_loss.h"
 #include "node/admin/full_disk_handover.h"
@@ -24,6 +25,7 @@
 #include "node/admin/verification.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
+#include "server/pubsub/key_event_classes.h"
 #include "tools/backup/cluster_access.h"
 #include "tools/salvage/held_slots.h"
 
@@ -89,6 +91,18 @@ Reply HandleRecordBackup(AdminContext& context, Parameters parameters) {
   cluster.record.last_backup_at = now - static_cast<UnixMillis>(age_ms);
   CO_RETURN_IF_ERROR(co_await SwapRecord(metadata, cluster.record, cluster.revision));
   co_return FormatJson(cluster.record.last_backup_at);
+}
+
+Reply HandleSetKeyspaceEvents(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const auto classes, KeyEventClasses::Parse(parameters[0]));
+  const auto modify = [&](ClusterRecord& cluster) -> Result<bool> {
+    if (cluster.min_format_level < kVersion05FormatLevel) {
+      return MakeError(ErrorCode::kUnavailable, "it requires version 0.5 on every node");
+    }
+    return std::exchange(cluster.keyspace_events, classes.ToString()) != classes.ToString();
+  };
+  CO_RETURN_IF_ERROR(co_await UpdateClusterRecord(*context.loop.metadata, modify));
+  co_return FormatJson(true);
 }
 
 Reply HandleArchiveSettings(AdminContext& context, Parameters /*parameters*/) {
@@ -342,6 +356,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"overview", "OVERVIEW", 0, 0, HandleOverview},
     {"activity", "ACTIVITY", 0, 0, HandleActivity},
     {"record-backup", "RECORD-BACKUP AGE_MS", 1, 1, HandleRecordBackup},
+    {"set-keyspace-events", "SET-KEYSPACE-EVENTS CLASSES", 1, 1, HandleSetKeyspaceEvents},
     {"archive-settings", "ARCHIVE-SETTINGS", 0, 0, HandleArchiveSettings},
     {"start-archive", "START-ARCHIVE SETTINGS", 1, 1, HandleStartArchive},
     {"stop-archive", "STOP-ARCHIVE", 0, 0, HandleStopArchive},

@@ -2,26 +2,24 @@
 
 #include <algorithm>
 
+#include "node/admin/cluster_update.h"
+
 namespace pinkv {
 namespace {
 
 // `modify` is repeated after a conflict.
 Task<Status> UpdateSettings(MetadataStore& metadata,
                             std::function<Status(const ClusterRecord&, ArchiveSettings&)> modify) {
-  while (true) {
-    CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordByKey<ClusterRecord>(
-                                          metadata, GetRecordKey(ClusterRecord{})));
-    const ArchiveSettings previous = cluster.record.archive.value_or(ArchiveSettings{});
+  co_return co_await UpdateClusterRecord(metadata, [&](ClusterRecord& cluster) -> Result<bool> {
+    const ArchiveSettings previous = cluster.archive.value_or(ArchiveSettings{});
     ArchiveSettings settings = previous;
-    CO_RETURN_IF_ERROR(modify(cluster.record, settings));
+    RETURN_IF_ERROR(modify(cluster, settings));
     settings.change_count = previous.change_count;
-    if (settings == previous) co_return {};
+    if (settings == previous) return false;
     ++settings.change_count;
-    cluster.record.archive = std::move(settings);
-    const auto swapped = co_await SwapRecord(metadata, cluster.record, cluster.revision);
-    if (swapped) co_return {};
-    if (swapped.error().code != ErrorCode::kConflict) CO_RETURN_IF_ERROR(swapped);
-  }
+    cluster.archive = std::move(settings);
+    return true;
+  });
 }
 
 }  // namespace

@@ -49,6 +49,7 @@ struct NodeOptions {
   uint32_t format_level = kFormatLevel;       // The level that it registers. Only tests lower it.
   int64_t process_id = 0;                     // Only reported.
   ObjectStoreFactory open_object_store = OpenObjectStore;  // Only the simulator changes it.
+  std::string keyspace_events;                             // See KeyEventClasses.
   NodeSecurity security;
 };
 

@@ -9,6 +9,7 @@
 #include "node/admin/admin_commands.h"
 #include "node/admin/domain_sharing_monitor.h"
 #include "node/admin/etcd_health.h"
+#include "node/admin/message_links.h"
 #include "node/admin/monitoring_server.h"
 #include "node/admin/node_conditions.h"
 #include "node/admin/node_probe.h"
@@ -65,7 +66,8 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
                       .process_id = options.process_id,
                       .started_at = runtimes[kControlLoopIndex]->GetUnixTime(),
                       .thread_count = runtimes.size(),
-                      .security = options.security}},
+                      .security = options.security,
+                      .keyspace_events = options.keyspace_events}},
       directory_(*runtimes[kControlLoopIndex], options.data_directory, options.name),
       saved_metadata_(*runtimes[kControlLoopIndex], options.data_directory) {
   ApplyLimits(options);
@@ -205,6 +207,7 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(MonitorOverload(loop));
+  scope.Spawn(RunMessageLinks(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
 
   const auto run_copies = [&]() -> Task<Status> {

@@ -67,6 +67,8 @@ struct CommandTrait {
   static constexpr uint32_t kConditionalWrite = 1 << 26;
   // Its first argument is the digest of a script, instead of the source.
   static constexpr uint32_t kTakesScriptDigest = 1 << 27;
+  // It sends a message, which a read-only user or script must not.
+  static constexpr uint32_t kPublishes = 1 << 30;
 
   static constexpr uint32_t kAll = ~(kUsesTime - 1);
 };
@@ -130,6 +132,18 @@ inline constexpr MemberAccess kMemberAfterScore{3};
 inline constexpr MemberAccess kRankOfMember{2, /*reads_rank=*/true};
 
 struct BlockingState;
+struct Command;
+struct CommandContext;
+
+// Runs data commands in order to learn which keys they read and change.
+class CommandObserver {
+ public:
+  // Has the contract of the command's handler.
+  virtual Task<Status> ExecuteObserved(const Command& command, CommandContext& context) = 0;
+
+ protected:
+  ~CommandObserver() = default;
+};
 
 struct CommandContext {
   Transaction& transaction;  // Has begun, with at least `keys`.
@@ -140,6 +154,7 @@ struct CommandContext {
   // If set, PaceLoop fails with its error. It lets a script's limits end a long command.
   const absl::FunctionRef<Status()>* check_abort = nullptr;
   BlockingState* blocking = nullptr;  // Null unless the request may wait. See blocking.h.
+  CommandObserver* observer = nullptr;
 };
 
 // Call it through ExecuteCommand.
@@ -221,7 +236,9 @@ class [[nodiscard]] CommandExecution : public Task<Status> {
 // includes user errors such as WRONGTYPE, which change no data. On failure (I/O, or a size limit)
 // no reply was written, and the caller must discard the whole transaction.
 inline CommandExecution ExecuteCommand(const Command& command, CommandContext& context) {
-  return {command.handler(context), context.reply};
+  return {context.observer == nullptr ? command.handler(context)
+                                      : context.observer->ExecuteObserved(command, context),
+          context.reply};
 }
 
 }  // namespace pinkv

@@ -19,9 +19,6 @@ constexpr Feature kFeatures[] = {
     {"streams",
      "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup "
      "xrevrange xsetid xtrim"},
-    {"pub/sub",
-     "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe "
-     "unsubscribe"},
     {"per-field TTLs",
      "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex "
      "httl"},
@@ -34,9 +31,8 @@ constexpr Feature kFeatures[] = {
     {"functions", "fcall fcall_ro function"},
     {"modules", "module"},
     {"command tracing", "monitor"},
-    {"client-side caching", "client|caching client|getredir client|tracking client|trackinginfo"},
     {"configuration commands; edit the node's file and reload it",
-     "config|resetstat config|rewrite config|set"},
+     "config|resetstat config|rewrite"},
     {"snapshots; use `pinkv backup`", "bgrewriteaof bgsave lastsave save"},
     {"Redis replication", "failover psync replconf replicaof slaveof sync"},
     {"configurable users",

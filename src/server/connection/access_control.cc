@@ -14,9 +14,9 @@ constexpr auto kUserNames = std::to_array<std::string_view>(
 // These lack CommandFlag::kAdmin, as in Redis, but affect every client.
 constexpr auto kAdministratorOnlyCommands =
     std::to_array<std::string_view>({"flushall", "flushdb", "script|flush", "script|kill"});
-// These have that flag, but client libraries send them, and they change nothing.
-constexpr auto kUnprivilegedAdminCommands =
-    std::to_array<std::string_view>({"config|get", "cluster|replicas", "cluster|slaves"});
+// These have that flag, but client libraries send them. CONFIG SET only selects keyspace events.
+constexpr auto kUnprivilegedAdminCommands = std::to_array<std::string_view>(
+    {"config|get", "config|set", "cluster|replicas", "cluster|slaves"});
 
 bool RequiresAdministrator(const Command& command) {
   if (command.flags & CommandFlag::kAdmin) {
@@ -27,7 +27,8 @@ bool RequiresAdministrator(const Command& command) {
 
 bool CanWrite(const Command& command) {
   if (command.flags & CommandFlag::kReadOnly) return false;
-  return (command.flags & CommandFlag::kWrite) || command.handler != nullptr;
+  return command.HasFlag(CommandFlag::kWrite | CommandTrait::kPublishes) ||
+         command.handler != nullptr || command.name == "config|set";
 }
 
 // `user` is one of the three that have a password.
@@ -57,7 +58,7 @@ bool AccessControl::EvaluateRules(const Command& command) const {
     case User::kUnauthenticated:
       return false;
     case User::kNode:
-      return command.name == "pinkv" || command.name == "time";
+      return command.name == "pinkv" || command.name == "time" || command.name == "nodesubscribe";
     case User::kReadOnly:
       return !CanWrite(command) && !RequiresAdministrator(command);
     case User::kApplication:

@@ -3,6 +3,7 @@
 
 #include "server/commands/arguments.h"
 #include "server/connection/client_filter.h"
+#include "server/connection/pubsub_commands.h"
 
 namespace pinkv {
 namespace {
@@ -28,16 +29,20 @@ std::string DescribeClient(const ClientSession& session) {
   const size_t output_bytes = session.replies.held_bytes() + session.socket.queued_output_bytes();
   // Client libraries require the fields that have no meaning here; those are constant.
   return fmt::format(
-      "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} capa={} db=0 sub=0 psub=0 "
-      "ssub=0 multi={} watch={} qbuf=0 qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll={} omem={} "
-      "tot-mem={} events=r cmd={} user={} redir=-1 resp={} lib-name={} lib-ver={}\n",
+      "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} capa={} db=0 sub={} psub={} "
+      "ssub={} multi={} watch={} qbuf=0 qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll={} omem={} "
+      "tot-mem={} events=r cmd={} user={} redir={} resp={} lib-name={} lib-ver={}\n",
       session.id, session.socket.GetPeerEndpoint().ToString(), context.endpoint.ToString(),
       session.name, (now - session.connect_time) / 1s, (now - session.last_input_time) / 1s,
       FormatClientFlags(session), FormatClientCapabilities(session),
+      CountSubscriptions(session, TopicKind::kChannel),
+      CountSubscriptions(session, TopicKind::kPattern),
+      CountSubscriptions(session, TopicKind::kShardChannel),
       session.multi ? std::ssize(session.multi->requests) : -1, watched_key_count, multi_bytes,
       session.replies.reply_count(), output_bytes, multi_bytes + output_bytes,
       session.last_command ? session.last_command->name : "NULL", session.access.GetUserName(),
-      std::to_underlying(session.protocol), session.library_name, session.library_version);
+      session.GetTrackingRedirect(), std::to_underlying(session.protocol), session.library_name,
+      session.library_version);
 }
 
 size_t CloseMatchingClients(ClientSession& caller, const ClientFilter& filter) {

@@ -12,6 +12,7 @@
 #include "server/connection/login_throttle.h"
 #include "server/connection/node_security.h"
 #include "server/execution/served_copy.h"
+#include "server/pubsub/message_broker.h"
 
 namespace pinkv {
 
@@ -33,6 +34,7 @@ struct NodeInfo {
   std::atomic<uint64_t> memory_limit_bytes = 0;
   size_t thread_count = 0;
   NodeSecurity security;
+  std::string keyspace_events{};  // Applies until CONFIG SET has stored a value.
 };
 
 // Shared by all event loops of the node, so update them per connection and never per request.
@@ -44,6 +46,7 @@ struct NodeCounters {
   // The writes of running transactions. A request is in `client_memory` meanwhile.
   MemoryQuota write_memory{kMinWriteMemoryBytes};
   LoginThrottle login_throttle;
+  MessageBroker message_broker;
 };
 
 // Executes `PINKV arguments...`. The result is JSON, sent as a bulk string; an error is sent as

@@ -76,7 +76,9 @@ struct Attribute {
 
 constexpr Attribute kAttributes[] = {
     {"type",
-     [](const ClientSession&, std::string_view value) { return IsKeyword(value, "normal"); },
+     [](const ClientSession& session, std::string_view value) {
+       return IsKeyword(value, session.subscriber ? "pubsub" : "normal");
+     },
      CheckType},
     {"addr",
      [](const ClientSession& session, std::string_view value) {
@@ -116,8 +118,14 @@ constexpr Attribute kAttributes[] = {
 
 std::string FormatClientFlags(const ClientSession& session) {
   std::string flags;
+  if (session.subscriber) flags += 'P';
   if (session.multi) flags += 'x';
   if (session.blocked != nullptr) flags += 'b';
+  if (const TrackingClient* client = session.port.observer.tracking().FindClient(session.id)) {
+    flags += 't';
+    if (client->is_redirect_broken) flags += 'R';
+    if (client->options.is_broadcast) flags += 'B';
+  }
   if (session.watch && session.watch->is_written()) flags += 'd';
   if (session.allows_replica_reads) flags += 'r';
   if (session.is_exempt_from_eviction) flags += 'e';

@@ -14,4 +14,16 @@ void ClientSession::RecordRefusal(std::optional<SlotId> slot, const Refusal& ref
   replies.RecordRefusal(slot, refusal, starts_draining);
 }
 
+void ClientSession::AddPush(absl::FunctionRef<void(ReplyWriter&)> write) {
+  std::string bytes;
+  ReplyWriter push(bytes, protocol);
+  write(push);
+  replies.AddPush(bytes);
+}
+
+int64_t ClientSession::GetTrackingRedirect() const {
+  const TrackingClient* client = port.observer.tracking().FindClient(id);
+  return client != nullptr ? static_cast<int64_t>(client->options.redirect_id) : -1;
+}
+
 }  // namespace pinkv

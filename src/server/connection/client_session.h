@@ -13,6 +13,7 @@
 #include "server/connection/access_control.h"
 #include "server/connection/blocked_clients.h"
 #include "server/connection/exec_effects.h"
+#include "server/connection/port_observer.h"
 #include "server/connection/reply_queue.h"
 #include "server/connection/request_batch.h"
 #include "server/connection/request_scheduler.h"
@@ -21,6 +22,7 @@
 #include "server/connection/slow_log.h"
 #include "server/connection/topology_cache.h"
 #include "server/execution/request_executor.h"
+#include "server/pubsub/subscriber_hub.h"
 #include "server/scripting/script_engine.h"
 
 namespace pinkv {
@@ -71,6 +73,10 @@ struct ClientPort {
   RequestListPool request_lists;
   RequestScheduler scheduler{context.runtime, FindStore(), request_group};
   RequestExecutor executor{context.runtime, router, context.copy, context.counters.write_memory};
+  SubscriberHub client_subscribers{context.runtime, context.counters.message_broker,
+                                   Party::kClient};
+  SubscriberHub node_subscribers{context.runtime, context.counters.message_broker, Party::kNode};
+  PortObserver observer{*this};
 };
 
 // The commands between MULTI and EXEC.
@@ -107,7 +113,10 @@ struct ClientSession final : ClientState {
   }
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
-  ~ClientSession() { port.sessions.erase(id); }
+  ~ClientSession() {
+    port.observer.DisableTracking(id);
+    port.sessions.erase(id);
+  }
 
   const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const override {
     return replies.FindRefusal(slot, role);
@@ -118,6 +127,20 @@ struct ClientSession final : ClientState {
     return replies.HasBarrierBefore(generation);
   }
   Task<> WaitForEarlierReplies() override { return replies.WaitUntilEmpty(); }
+  Task<Status> ExecuteObserved(const Command& command, CommandContext& context) override {
+    return port.observer.ExecuteCommand(*this, command, context);
+  }
+  CommandObserver* FindCommandObserver() {
+    return port.context.copy != nullptr && port.context.copy->is_observed ? this : nullptr;
+  }
+  // Queues what `write` writes, as a message that answers no request.
+  void AddPush(absl::FunctionRef<void(ReplyWriter&)> write);
+  void EndSubscriptions() {
+    subscriber.reset();
+    is_resp2_subscriber = false;
+  }
+  // As CLIENT GETREDIR reports it.
+  int64_t GetTrackingRedirect() const;
   bool HasUnfinishedRequest() const {
     // A wait for keys may never end, and has no effect until it does.
     if (blocked != nullptr && replies.IsIdle()) return false;
@@ -135,12 +158,13 @@ struct ClientSession final : ClientState {
   Socket& socket;
   ReplyQueue replies;
   Protocol protocol = Protocol::kResp2;
+  bool is_resp2_subscriber = false;  // It may send only a few commands.
   AccessControl access{port.context.node.security, port.context.runtime.Now()};
   // Cancels the running request, if that is safe, and routes it again.
   std::function<void()> restart_request;
   std::unique_ptr<MultiBlock> multi;  // Null outside MULTI.
   // That of the running EXEC, or null.
-  const Transaction* exec_transaction = nullptr;
+  Transaction* exec_transaction = nullptr;
   // Set while that EXEC has server commands and an outcome that is not final.
   ExecEffects* exec_effects = nullptr;
   bool is_exec_restartable = false;      // The running EXEC has not committed its transaction yet.
@@ -158,7 +182,9 @@ struct ClientSession final : ClientState {
   // The watches of the running EXEC and of those whose blocks did not run, oldest first. A client
   // that has missed the reply may send the block again, so each lasts until that is delivered.
   std::vector<ExecWatch> exec_watches;
-  SlotId watched_slot;  // Of the last WATCH.
+  SlotId watched_slot;                          // Of the last WATCH.
+  std::unique_ptr<Subscriber> subscriber;       // Null without subscriptions.
+  std::unique_ptr<Subscriber> node_subscriber;  // Set if the client is another node.
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;

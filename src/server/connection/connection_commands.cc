@@ -111,6 +111,7 @@ Task<Status> ApplyHelloArguments(ServerRequest& request) {
   CO_RETURN_IF_ERROR(RequireLoginForHello(session));
   if (name) CO_RETURN_IF_ERROR(SetClientName(session, *name));
   session.protocol = static_cast<Protocol>(version);
+  session.is_resp2_subscriber = session.subscriber && session.protocol == Protocol::kResp2;
   co_return {};
 }
 
@@ -139,6 +140,8 @@ Task<Status> HandleQuit(ServerRequest& request) {
 Task<Status> HandleReset(ServerRequest& request) {
   ClientSession& session = request.session;
   session.multi.reset();
+  session.EndSubscriptions();
+  session.port.observer.DisableTracking(session.id);
   EndWatch(session.watch);
   session.is_exempt_from_eviction = session.skips_touch = false;
   session.protocol = Protocol::kResp2;

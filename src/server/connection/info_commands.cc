@@ -43,6 +43,8 @@ void AppendServerSection(const ClientPort& port, std::string& text) {
 void AppendClientsSection(const ClientPort& port, std::string& text) {
   AppendField(text, "connected_clients", port.connection_count);
   AppendField(text, "blocked_clients", port.blocked_connection_count);
+  AppendField(text, "tracking_clients", port.observer.tracking().client_count());
+  AppendField(text, "pubsub_clients", port.client_subscribers.subscribers().size());
   AppendField(text, "maxclients", port.context.max_connection_count);
   AppendField(text, "pinkv_node_connected_clients",
               port.context.counters.open_connection_count.load());
@@ -84,6 +86,11 @@ void AppendStatsSection(const ClientPort& port, std::string& text) {
   AppendField(text, "evicted_keys", 0);
   AppendField(text, "keyspace_hits", counters.found_key_count);
   AppendField(text, "keyspace_misses", counters.absent_key_count);
+  const SubscriptionTable& topics = port.client_subscribers.table();
+  AppendField(text, "pubsub_channels", topics.GetTopics(TopicKind::kChannel).size());
+  AppendField(text, "pubsub_patterns", topics.GetTopics(TopicKind::kPattern).size());
+  AppendField(text, "pubsubshard_channels", topics.GetTopics(TopicKind::kShardChannel).size());
+  AppendField(text, "tracking_total_keys", port.observer.tracking().key_count());
   AppendField(text, "total_error_replies",
               std::reduce(requests.error_counts().begin(), requests.error_counts().end()));
   AppendField(text, "pinkv_node_connections_received",

@@ -6,6 +6,8 @@
 namespace pinkv {
 namespace {
 
+constexpr std::string_view kKeyspaceEventsParameter = "notify-keyspace-events";
+
 Task<Status> HandleConfigGet(ServerRequest& request) {
   const ClientContext& context = request.context;
   using Parameters = std::vector<std::pair<std::string_view, std::string>>;
@@ -18,6 +20,7 @@ Task<Status> HandleConfigGet(ServerRequest& request) {
       {"maxclients", fmt::to_string(context.max_connection_count)},
       {"maxmemory", fmt::to_string(context.node.memory_limit_bytes.load())},
       {"maxmemory-policy", "noeviction"},
+      {kKeyspaceEventsParameter, GetKeyEventClasses(context).ToString()},
       {"port", fmt::to_string(context.endpoint.port)},
       {"proto-max-bulk-len", fmt::to_string(kMaxBulkBytes)},
       {"replica-read-only", "yes"},
@@ -39,6 +42,42 @@ Task<Status> HandleConfigGet(ServerRequest& request) {
   }
   request.reply.WriteMapHeader(matches.size());
   for (const auto& [name, value] : matches) WriteMapEntry(request.reply, name, value);
+  co_return {};
+}
+
+// Libraries repeat it at each start, which needs no etcd if the value stays the same.
+Task<Status> HandleConfigSet(ServerRequest& request) {
+  const Arguments arguments = request.arguments.subspan(2);
+  if (arguments.size() % 2 != 0) co_return MakeUserError(kSyntaxError);
+  for (size_t index = 0; index < arguments.size(); index += 2) {
+    if (IsKeyword(arguments[index], kKeyspaceEventsParameter)) continue;
+    co_return MakeUserError(fmt::format(
+        "ERR CONFIG SET supports only '{}', not '{:.128}'; edit the node's file instead",
+        kKeyspaceEventsParameter, arguments[index]));
+  }
+  const auto make_error = [](const Error& error) {
+    return MakeUserError(
+        fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}",
+                    kKeyspaceEventsParameter, error.message));
+  };
+  const auto classes = KeyEventClasses::Parse(arguments.back());
+  if (!classes) co_return make_error(classes.error());
+  const ClientContext& context = request.context;
+  const auto is_stored = [&] {
+    const std::optional<ClusterRecord>& cluster = context.cluster.view()->cluster;
+    return cluster && cluster->keyspace_events == classes->ToString();
+  };
+  if (!is_stored()) {
+    const auto stored =
+        co_await context.execute_admin_command({"set-keyspace-events", classes->ToString()});
+    if (!stored) co_return make_error(stored.error());
+  }
+  // Another client may have changed it again.
+  const MonotonicTime deadline = context.runtime.Now() + 2s;
+  while (!is_stored() && co_await context.cluster.changed().Wait(deadline)) {
+  }
+  request.session.port.observer.UpdateEventClasses();
+  request.reply.WriteOk();
   co_return {};
 }
 
@@ -133,6 +172,8 @@ constexpr uint32_t kAdminFlags = kAnyRoleFlags | CommandFlag::kAdmin;
 
 constexpr ServerCommand kCommands[] = {
     {"config|get", -3, kAdminFlags | CommandFlag::kNoScript, 0, HandleConfigGet},
+    {"config|set", -4, kAdminFlags | CommandFlag::kNoScript | CommandFlag::kNoMulti, 0,
+     HandleConfigSet},
     {"slowlog|get", -2, kAdminFlags, 0, HandleSlowLogGet},
     {"slowlog|len", 2, kAdminFlags, 0, HandleSlowLogLength},
     {"slowlog|reset", 2, kAdminFlags, 0, HandleSlowLogReset},

@@ -91,6 +91,10 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
 }
 
 Task<Status> HandleMulti(ServerRequest& request) {
+  if (TrackingClient* client =
+          request.session.port.observer.tracking().FindClient(request.session.id)) {
+    client->multi_request_number = request.session.replies.GetRunningRequestNumber().value();
+  }
   request.session.multi = std::make_unique<MultiBlock>(request.context.counters.client_memory);
   return HandleNoOperation(request);
 }

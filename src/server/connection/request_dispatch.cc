@@ -38,6 +38,7 @@ Task<Status> ExecuteShardCommand(ServerRequest& request) {
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   ServerRequest server_request{request, session, session.port.context, reply, {}};
+  server_request.transaction = session.exec_transaction;
   ClientPort& port = session.port;
   const bool is_shard_command =
       port.context.copy != nullptr && AccessesWholeShard(*request.command);
@@ -77,6 +78,7 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
       CO_RETURN_IF_ERROR(reply.CheckSize());
     } else {
       CommandContext context{*transaction, request.arguments, request.keys, reply};
+      context.observer = session.FindCommandObserver();
       CO_RETURN_IF_ERROR(co_await ExecuteCommand(*request.command, context));
     }
     if (transaction != nullptr) CO_RETURN_IF_ERROR(transaction->CheckCanCommit());

@@ -11,6 +11,7 @@
 #include "server/connection/client_connection.h"
 #include "server/connection/connection_guards.h"
 #include "server/connection/multi_commands.h"
+#include "server/connection/pubsub_commands.h"
 #include "server/connection/request_dispatch.h"
 #include "server/connection/script_commands.h"
 
@@ -218,6 +219,8 @@ Task<> RequestPipeline::RunBatch() {
         sample_weight > 0 ? runtime_.ReadPreciseTime() : start_time;
     ReplyWriter reply = replies.CreateWriter(session_.protocol);
     auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
+    if (session_.is_resp2_subscriber) [[unlikely]]
+      execute = ExecuteSubscriberRequest;
     // The only permission check: every request passes it before it is executed or queued.
     if (!session_.access.Permits(*request.command)) [[unlikely]]
       execute = RefuseRequest;

@@ -20,14 +20,16 @@ std::shared_ptr<const Script> FindScript(ClientSession& session, std::string_vie
   return GetScriptCache(session).Find(lower_case_digest);
 }
 
-Task<> ExecuteServerCommandForScript(ClientSession& session, const Command& command,
-                                     Arguments arguments, ReplyWriter& reply) {
+Task<> ExecuteServerCommandForScript(ClientSession& session, Transaction* transaction,
+                                     const Command& command, Arguments arguments,
+                                     ReplyWriter& reply) {
   if (!command.HasFlag(CommandTrait::kScriptCallable)) {
     co_return reply.WriteError(
         fmt::format("ERR This command is not allowed from script: '{}'", command.name));
   }
   ServerRequest request{
       {.command = &command, .arguments = arguments}, session, session.port.context, reply, {}};
+  request.transaction = transaction != nullptr ? transaction : session.exec_transaction;
   const Status status = co_await session.port.commands.Execute(request);
   if (!status) reply.WriteError(status.error().message);
 }
@@ -52,7 +54,7 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
                                           ReplyWriter& command_reply) {
     // What the script does with the time may commit only if that time is confirmed.
     if (transaction != nullptr && command.HasFlag(CommandTrait::kReportsTime)) transaction->now();
-    return ExecuteServerCommandForScript(session, command, arguments, command_reply);
+    return ExecuteServerCommandForScript(session, transaction, command, arguments, command_reply);
   };
   const ScriptContext context{.transaction = transaction,
                               .exec_transaction = session.exec_transaction,
@@ -60,7 +62,8 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
                               .arguments = request.arguments.subspan(3 + request.keys.size()),
                               .is_read_only = !(request.command->flags & CommandFlag::kWrite),
                               .reply = reply,
-                              .execute_server_command = execute_server_command};
+                              .execute_server_command = execute_server_command,
+                              .observer = session.FindCommandObserver()};
   CO_RETURN_IF_ERROR(co_await engine.Execute(*script, context));
   // Commit would fail too, but would discard the keys that the next attempt must lock.
   co_return transaction != nullptr ? transaction->CheckCanCommit() : Status{};

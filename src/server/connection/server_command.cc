@@ -98,12 +98,14 @@ ServerCommandTable::ServerCommandTable() {
   for (const auto family :
        {GetConnectionCommands(), GetClientCommands(), GetMultiCommands(), GetKeyspaceCommands(),
         GetClusterCommands(), GetReplicationCommands(), GetInfoCommands(), GetStatisticsCommands(),
-        GetIntrospectionCommands(), GetManagementCommands(), GetScriptCommands()}) {
+        GetIntrospectionCommands(), GetManagementCommands(), GetScriptCommands(),
+        GetPubSubCommands(), GetTrackingCommands()}) {
     for (const ServerCommand& command : family) AddServerCommand(command);
   }
   for (const std::string_view name :
        {"acl|help", "nodeauth|help", "client|help", "cluster|help", "command|help", "config|help",
-        "latency|help", "memory|help", "object|help", "script|help", "slowlog|help"}) {
+        "latency|help", "memory|help", "object|help", "pubsub|help", "script|help",
+        "slowlog|help"}) {
     AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
   }
 }

@@ -24,6 +24,7 @@ struct ServerRequest : Request {
   ReplyWriter& reply;
   ReplyCondition condition;  // Set by a handler whose reply depends on uncommitted state.
   LoopPacer pacer{reply};
+  Transaction* transaction = nullptr;  // Of the enclosing script or EXEC, if that has one.
 };
 
 // Every loop whose length depends on a request or on data awaits this in each iteration. It
@@ -101,5 +102,7 @@ std::span<const ServerCommand> GetInfoCommands();
 std::span<const ServerCommand> GetStatisticsCommands();
 std::span<const ServerCommand> GetIntrospectionCommands();
 std::span<const ServerCommand> GetManagementCommands();
+std::span<const ServerCommand> GetPubSubCommands();
+std::span<const ServerCommand> GetTrackingCommands();
 
 }  // namespace pinkv

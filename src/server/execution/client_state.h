@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "server/commands/command.h"
 #include "server/execution/refusal.h"
 #include "server/execution/request_router.h"
 #include "storage/store/key_watch.h"
@@ -20,7 +21,7 @@ struct RoutingState {
   MonotonicTime deadline = kNoDeadline;
 };
 
-class ClientState {
+class ClientState : public CommandObserver {
  public:
   // The next two are those of PipelineRefusals, for the running request.
   virtual const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const = 0;

@@ -12,6 +12,7 @@ void EffectQueue::AddEffects(std::vector<CommitEffect> effects,
 
 Task<> EffectQueue::ReleaseEntries() {
   Replicator& replicator = copy_->replicator;
+  Runtime& runtime = copy_->store.context().runtime;
   for (; !entries_.empty(); entries_.pop_front()) {
     auto& [effects, barrier] = entries_.front();
     // The wait has a timeout, after which the transaction can still commit.
@@ -19,7 +20,10 @@ Task<> EffectQueue::ReleaseEntries() {
       co_await replicator.WaitForBarrier(*barrier);
     }
     if (barrier && replicator.GetBarrierState(*barrier) != BarrierState::kPassed) continue;
-    for (CommitEffect& effect : effects) effect();
+    for (CommitEffect& effect : effects) {
+      effect();
+      if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
+    }
   }
 }
 

@@ -168,6 +168,7 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     CommandContext context{transaction, request.arguments, request.keys, reply};
     context.blocking = blocking;
     if (blocking != nullptr) blocking->condition.reset();
+    if (copy_->is_observed) context.observer = &client;
     if (status && procedure == nullptr) status = co_await ExecuteCommand(*request.command, context);
     if (status && procedure != nullptr) status = co_await procedure->run(context);
     if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();

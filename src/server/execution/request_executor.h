@@ -37,6 +37,7 @@ class RequestExecutor {
                   MemoryQuota& write_memory);
 
   AdmissionControl& admission() { return admission_; }
+  EffectQueue& effects() { return effects_; }
 
   // Runs the data command of `request`, or else `procedure` on the slot and keys of `request`. An
   // attempt that a role or ownership change aborts has no effect, so it is admitted again. The

@@ -77,6 +77,9 @@ class ReplyWriter {
   void WriteSetHeader(uint64_t count) {
     WriteNumber(is_resp3() ? '~' : '*', static_cast<int64_t>(count));
   }
+  void WritePushHeader(uint64_t count) {
+    WriteNumber(is_resp3() ? '>' : '*', static_cast<int64_t>(count));
+  }
   void WriteMapHeader(uint64_t pair_count) {
     is_resp3() ? WriteNumber('%', static_cast<int64_t>(pair_count))
                : WriteArrayHeader(2 * pair_count);

@@ -148,12 +148,14 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
                                         cause.substr(cause.find(' ') + 1)));
   }
   const Command& command = **resolved;
+  const bool is_write =
+      command.HasFlag(command.handler != nullptr ? CommandFlag::kWrite : CommandTrait::kPublishes);
+  if (context.is_read_only && is_write) {
+    co_return MakeUserError("ERR Write commands are not allowed from read-only scripts.");
+  }
   if (command.handler == nullptr) {
     co_await context.execute_server_command(command, arguments, reply);
     co_return {};
-  }
-  if (context.is_read_only && (command.flags & CommandFlag::kWrite)) {
-    co_return MakeUserError("ERR Write commands are not allowed from read-only scripts.");
   }
   std::vector<std::string_view> names;
   CO_RETURN_IF_ERROR(AppendKeyNames(command, arguments, names));
@@ -180,6 +182,7 @@ Task<Status> ScriptEngine::ExecuteScriptCommand(const ScriptContext& context, Ar
   }
   CommandContext command_context{*context.transaction, arguments, keys, reply};
   command_context.check_abort = &check_abort;
+  command_context.observer = context.observer;
   co_return co_await ExecuteCommand(command, command_context);
 }
 

@@ -30,6 +30,7 @@ struct ScriptContext {
   ReplyWriter& reply;
   // Writes the reply of a command that has no data handler.
   absl::FunctionRef<Task<>(const Command&, Arguments, ReplyWriter&)> execute_server_command;
+  CommandObserver* observer = nullptr;
 };
 
 class ScriptEngine {

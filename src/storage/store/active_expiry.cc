@@ -1,5 +1,7 @@
 #include "storage/store/active_expiry.h"
+
 #include "base/slot_ranges.h"
+#include "runtime/async/combinators.h"
 
 namespace pinkv {
 namespace {
@@ -13,15 +15,17 @@ constexpr size_t kBacklogKeyCount = 16;
 constexpr size_t kSweepStepCost = 4096;
 constexpr size_t kSweptKeyCost = 16;
 constexpr size_t kSweepPageKeyCount = 256;
+constexpr size_t kMaxConcurrentNameReads = 8;
 
 }  // namespace
 
 ActiveExpiry::ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogWriter& writer,
-                           const ResourceMonitor& resources)
+                           const ResourceMonitor& resources, ActivityCount& readers)
     : core_(core),
       transactions_(transactions),
       writer_(writer),
       resources_(resources),
+      readers_(readers),
       scope_(core.runtime) {
   scope_.Spawn(Run());
 }
@@ -34,7 +38,9 @@ Task<> ActiveExpiry::Run() {
       co_await core_.progress.Wait();
       co_await core_.runtime.Sleep(kIdleDelay);
     } else {
-      co_await core_.runtime.Sleep(RunStep());
+      const Duration delay = RunStep();
+      if (!unnamed_keys_.empty()) co_await DeleteUnnamedKeys();
+      co_await core_.runtime.Sleep(delay);
     }
   }
 }
@@ -44,12 +50,17 @@ Duration ActiveExpiry::RunStep() {
   if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
   writer_.UpdateTime();
   size_t deleted_count = 0;
+  const bool needs_names =
+      core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames();
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
         if (transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))) return;
-        if (!DeleteIfUnused(slot, digest)) return;
+        if (needs_names && !info.IsTemporaryKey()) {
+          unnamed_keys_.emplace_back(slot, digest);
+        } else if (!DeleteIfUnused(slot, digest, info)) {
+          return;
+        }
         ++deleted_count;
-        if (!info.IsTemporaryKey()) ++core_.context.counters.expired_key_count;
       });
   if (SweepFloors() || deleted_count >= kBacklogKeyCount) return kBacklogDelay;
   return may_have_more ? kSearchDelay : kIdleDelay;
@@ -87,7 +98,7 @@ bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
     // An overlay entry replaces the key, and precedes the removal of the floor in the log.
     const bool is_due = core_.expiry_state.IsBelowFloor(slot, info.expiry) &&
                         writer_.overlay().FindEntry(slot, digest) == nullptr;
-    if (is_due && !DeleteIfUnused(slot, digest)) has_locked_key = true;
+    if (is_due && !DeleteIfUnused(slot, digest, info)) has_locked_key = true;
     budget -= std::min(budget, is_due ? kSweptKeyCost : 1);
   };
   while (budget > 0) {
@@ -100,7 +111,35 @@ bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
   return false;
 }
 
-bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest) {
+Task<> ActiveExpiry::DeleteUnnamedKeys() {
+  const ActivityCount::Guard guard = readers_.AddOperation();
+  const auto keys = std::exchange(unnamed_keys_, {});
+  (void)co_await RunConcurrently(
+      core_.runtime, keys.size(), kMaxConcurrentNameReads,
+      [&](size_t index) { return DeleteAfterReadingName(keys[index].first, keys[index].second); });
+}
+
+// A key that it skips is still due, so a later step finds it again.
+Task<Status> ActiveExpiry::DeleteAfterReadingName(SlotId slot, KeyDigest digest) {
+  if (!core_.is_writing || !core_.keys->Find(slot, digest)) co_return {};
+  Buffer storage;
+  std::optional<std::string> name(core_.keys->FindCachedName(slot, digest));
+  if (!name) {
+    const auto record = co_await core_.keys->Read(slot, digest, storage, ReadScope::kName);
+    if (record) name = record->key;
+  }
+  if (!core_.is_writing || !resources_.CheckWrite(WriteKind::kKeyDeletion)) co_return {};
+  writer_.UpdateTime();
+  const std::optional<KeyInfo> info = core_.keys->Find(slot, digest);
+  if (info && info->expiry != kNoExpiry && GetDeadline(info->expiry) <= writer_.time() &&
+      !transactions_.IsAliveForScript(slot, GetDeadline(info->expiry))) {
+    DeleteIfUnused(slot, digest, *info, name);
+  }
+  co_return {};
+}
+
+bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
+                                  std::optional<std::string_view> name) {
   // An overlay entry or a running transaction may give the key a later expiry than the index has.
   const Key key{.digest = digest};
   if (writer_.overlay().FindEntry(slot, digest) != nullptr ||
@@ -109,7 +148,12 @@ bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest) {
   }
   writes_.Clear();
   writes_.AddDelete(slot, digest);
-  writer_.AddWrites(slot, writes_);
+  const LogAddress address = writer_.AddWrites(slot, writes_);
+  if (info.IsTemporaryKey()) return true;
+  ++core_.context.counters.expired_key_count;
+  if (core_.key_observer != nullptr) {
+    core_.key_observer->HandleExpiredKey(slot, digest, name, address);
+  }
   return true;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/async/task_scope.h"
+#include "storage/store/activity_count.h"
 #include "storage/store/log_writer.h"
 #include "storage/store/resource_monitor.h"
 
@@ -12,7 +13,7 @@ class ActiveExpiry {
  public:
   // Runs whenever the store is writing.
   ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogWriter& writer,
-               const ResourceMonitor& resources);
+               const ResourceMonitor& resources, ActivityCount& readers);
 
  private:
   // The position in the slot whose floors are being cleared.
@@ -31,12 +32,18 @@ class ActiveExpiry {
   bool SweepFloors();
   // Spends `budget`. Returns true once the log has the deletion of each key below a floor.
   bool SweepSlot(SlotId slot, size_t& budget);
-  bool DeleteIfUnused(SlotId slot, const KeyDigest& digest);
+  // Reads the names of `unnamed_keys_`, and deletes those that are still expired.
+  Task<> DeleteUnnamedKeys();
+  Task<Status> DeleteAfterReadingName(SlotId slot, KeyDigest digest);
+  bool DeleteIfUnused(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
+                      std::optional<std::string_view> name = std::nullopt);
 
   StoreCore& core_;
   TransactionTable& transactions_;
   LogWriter& writer_;
   const ResourceMonitor& resources_;
+  ActivityCount& readers_;
+  std::vector<std::pair<SlotId, KeyDigest>> unnamed_keys_;
   FloorSweep sweep_;
   WriteSet writes_;
   TaskScope scope_;

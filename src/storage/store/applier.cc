@@ -402,6 +402,9 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (change.migration_state) core_.migration_state = *change.migration_state;
   if (change.property_updates) core_.properties.Apply(*change.property_updates);
   watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
+  if (core_.key_observer != nullptr && !change.GetInvalidatedSlots().empty()) {
+    core_.key_observer->HandleReplacedSlots();
+  }
   core_.state_changed.NotifyAll();
 }
 

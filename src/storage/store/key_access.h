@@ -12,6 +12,7 @@
 
 namespace pinkv {
 
+class KeyObserver;
 struct KeyLookup;
 struct MemberLookup;
 
@@ -45,6 +46,9 @@ class KeyAccess {
   // fails, which it calls after every wait.
   virtual Task<Result<LogAddress>> DeleteAllKeys(
       std::function<Status()> check_precondition = nullptr) = 0;
+
+  // Replaces the previous one. It may be null.
+  virtual void SetKeyObserver(KeyObserver* observer) = 0;
 
  protected:
   ~KeyAccess() = default;

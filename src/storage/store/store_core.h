@@ -7,6 +7,7 @@
 #include "storage/keys/key_index.h"
 #include "storage/range/range_index.h"
 #include "storage/store/key.h"
+#include "storage/store/key_observer.h"
 #include "storage/store/logged_watch_table.h"
 #include "storage/store/store_view.h"
 
@@ -49,6 +50,7 @@ struct StoreCore : VisibleStoreState {
   // batch may attach them to one.
   ObjectSet partial_batch_collections;
   LoggedWatchTable logged_watches{runtime};
+  KeyObserver* key_observer = nullptr;
 
   std::unique_ptr<KeyIndex> keys;
   std::unique_ptr<RangeIndex> ranges;

@@ -91,6 +91,7 @@ class StoreImpl final : public Store, private RetainedLog {
   bool IsKeyCountBlocked() const override { return !starved_key_counts_.is_idle(); }
   void RecordStarvedReplicaKeyCount() override;
   bool AreLongWritesDelayed() const override;
+  void SetKeyObserver(KeyObserver* observer) override { core_.key_observer = observer; }
   Task<Result<LogAddress>> DeleteAllKeys(std::function<Status()> check_precondition) override {
     return writer_.DeleteAllKeys(std::move(check_precondition));
   }
@@ -185,14 +186,14 @@ class StoreImpl final : public Store, private RetainedLog {
   LogWriter writer_{core_, transactions_, imports_};
   Applier applier_{core_, transactions_, watches_, imports_, checkpointer_, writer_};
   ResourceMonitor resources_{core_, checkpointer_, writer_};
-  ActiveExpiry expiry_{core_, transactions_, writer_, resources_};
+  // Tasks that use the log or the indexes across a suspension, apart from transactions.
+  ActivityCount readers_{core_.runtime};
+  ActiveExpiry expiry_{core_, transactions_, writer_, resources_, readers_};
   WatchLogger watch_logger_{core_, writer_};
 
   // Serializes Initialize, BeginFullSync, InstallCheckpoint and TruncateTail.
   Semaphore lifecycle_mutex_{core_.runtime, 1};
   ActivityCount log_mutations_{core_.runtime};
-  // Tasks that use the log or the indexes across a suspension, apart from transactions.
-  ActivityCount readers_{core_.runtime};
   ActivityCount starved_key_counts_{core_.runtime};
   MonotonicTime long_write_delay_end_;
   // True while BeginFullSync runs. log() is then the old log, which no new reader may use.

@@ -345,6 +345,14 @@ std::optional<KeyInfo> Transaction::FindUnexpired(const Key& key) {
   return info;
 }
 
+KeyState Transaction::InspectKey(const Key& key) {
+  const std::optional<KeyInfo> info = FindState(key.digest);
+  if (!info) return {};
+  const bool is_expired =
+      store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now);
+  return {is_expired ? KeyPresence::kExpired : KeyPresence::kAlive, info->collection};
+}
+
 void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
   const ExpiryState& state = store_.core_.expiry_state;
   if (state.IsBelowFloor(entry_.slot, stored_expiry)) return;
@@ -403,6 +411,7 @@ void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view valu
   PutRecord record = MakePutRecord(entry_.slot, key.name, info, value);
   record.expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
   writes.AddPut(record, key.digest);
+  RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
 
 void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
@@ -411,9 +420,13 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   if (!info) return;
   info->expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, expiry);
   PrepareWrite().AddExpiry(entry_.slot, key.digest, *info);
+  RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
 
-void Transaction::Delete(const Key& key) { PrepareWrite().AddDelete(entry_.slot, key.digest); }
+void Transaction::Delete(const Key& key) {
+  PrepareWrite().AddDelete(entry_.slot, key.digest);
+  RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
+}
 
 void Transaction::Annotate(std::string_view name, KeyEvent event, CollectionId collection,
                            bool ends_transaction) {
@@ -528,6 +541,11 @@ Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
 
 Status Transaction::CheckCanCommit() const {
   RETURN_IF_ERROR(CheckNotAborted());
+  if (effect_bytes_ > kMaxEffectBytes) [[unlikely]] {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the transaction's messages and keyspace events exceed {} bytes",
+                     kMaxEffectBytes);
+  }
   return IsTooLarge() ? MakeSizeError() : Status();
 }
 
@@ -654,6 +672,7 @@ void Transaction::WriteMember(const T& record, size_t payload_bytes, bool adds_d
   range_index().Stage(record);
   const size_t previous_bytes = writes.records().size();
   writes.AddMemberRecord(record);
+  RecordWrite(ObjectId::ForCollection(entry_.slot, record.collection));
   staged_record_bytes_ += writes.records().size() - previous_bytes;
 }
 

@@ -38,6 +38,8 @@ class RangeIndex;
 inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
 inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
 inline constexpr uint64_t kMaxTransactionBytes = 192 * kMiB;
+// Admits one message of the largest size.
+inline constexpr uint64_t kMaxEffectBytes = kMaxValueBytes + kMiB;
 // Bounds the memory of staged records, and the one step that rolls them back. Spilled ones are
 // free.
 inline constexpr uint64_t kMaxTransactionMemberCount = 128 * 1024;
@@ -50,6 +52,13 @@ std::unexpected<Error> MakeUncertainKeyError(SlotId slot);
 
 // Computes the digest. Call it early for a batch of requests, and then Store::PrefetchKeys.
 Key PrepareKey(Store& store, SlotId slot, std::string_view name);
+
+enum class KeyPresence : uint8_t { kAbsent, kExpired, kAlive };
+
+struct KeyState {
+  KeyPresence presence = KeyPresence::kAbsent;
+  CollectionId collection;
+};
 
 struct TransactionOutcome {
   // The reply may be sent once the store has applied this address.
@@ -113,7 +122,13 @@ class Transaction {
   RestartNeeds GetRestartNeeds() const;
 
   // An effect is dropped with the transaction, unless it is taken after a successful Commit.
-  void AddEffect(CommitEffect effect) { effects_.push_back(std::move(effect)); }
+  // Once they hold more than kMaxEffectBytes, CheckCanCommit and Commit fail.
+  void AddEffect(CommitEffect effect, uint64_t size_bytes = 0) {
+    effect_bytes_ += size_bytes;
+    if (effect_bytes_ <= kMaxEffectBytes) effects_.push_back(std::move(effect));
+  }
+  // Unless it is null, `objects` gets the keys and collections that are written from now on.
+  void RecordWritesIn(ObjectSet* objects) { written_objects_ = objects; }
   bool has_effects() const { return !effects_.empty(); }
   std::vector<CommitEffect> TakeEffects() { return std::move(effects_); }
 
@@ -167,6 +182,8 @@ class Transaction {
   std::optional<KeyInfo> Find(const Key& key);
   // Returns whether the key was known to exist. One of kUncertainType is deleted too.
   bool DeleteIfPresent(const Key& key);
+  // Unlike Find, it does not make the result depend on the time, so no reply may depend on it.
+  KeyState InspectKey(const Key& key);
   // The string or inline collection of an existing key. Valid until the transaction next suspends
   // or writes; it may be passed to Put.
   Task<Result<std::string_view>> ReadValue(const Key& key);
@@ -271,6 +288,10 @@ class Transaction {
   void WriteMember(const T& record, size_t payload_bytes, bool adds_data);
   void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
+  void RecordWrite(ObjectId id) {
+    if (written_objects_ != nullptr) [[unlikely]]
+      written_objects_->insert(id);
+  }
 
   StoreImpl& store_;
   TransactionEntry entry_;
@@ -304,6 +325,8 @@ class Transaction {
   size_t read_size_ = 0;
   Buffer read_storage_;
   std::vector<CommitEffect> effects_;
+  uint64_t effect_bytes_ = 0;
+  ObjectSet* written_objects_ = nullptr;
   // For each verified ambiguous digest, the unique digest of the only key that may use it.
   absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
 };

@@ -17,6 +17,7 @@
 
 #include "cluster/metadata/etcd_client.h"
 #include "runtime/posix/posix_network.h"
+#include "server/pubsub/key_event_classes.h"
 #include "tools/cli/files.h"
 #include "tools/cli/quantities.h"
 #include "tools/cli/resource_limits.h"
@@ -149,6 +150,13 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      [](Value value, Output output) {
        return AssignInRange(output.node.scrub_interval, ParseDuration(value), 1s, 8760h,
                             FormatDuration);
+     }},
+    {"notify-keyspace-events", "FLAGS",
+     "Keyspace events to publish until a CONFIG SET (default: none)",
+     [](Value value, Output output) -> Status {
+       ASSIGN_OR_RETURN(const KeyEventClasses classes, KeyEventClasses::Parse(value));
+       output.node.keyspace_events = classes.ToString();
+       return {};
      }},
     {"repair-delay", "DURATION",
      "Time after which an unreachable node's copies are rebuilt elsewhere (default: 10m)",
@@ -406,6 +414,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
   InsertSizeLimit(table, "min-transfer-rate", node.min_transfer_bytes_per_second);
   InsertSizeLimit(table, "sync-group-size", node.sync_group_bytes);
   if (!node.zone.empty()) table.insert("zone", node.zone);
+  if (!node.keyspace_events.empty()) table.insert("notify-keyspace-events", node.keyspace_events);
   if (configuration.is_insecure) table.insert("insecure", true);
   if (!node.host_id.empty()) table.insert("host-id", node.host_id);
   if (configuration.thread_count > 0)

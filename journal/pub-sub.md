@@ -1,0 +1,53 @@
+# Pub/sub
+
+**Problem.** Socket.IO, Celery and Redisson need channels. Redis Cluster sends each PUBLISH to every
+node, which at 180 nodes multiplies the traffic by 180. Libraries also rely on a property of that
+broadcast: once SUBSCRIBE has returned, a PUBLISH anywhere arrives. Celery subscribes to a task's
+result and then sends the task; Redisson subscribes and then tests its lock again.
+
+## Routing between nodes
+
+All but the last option were only reasoned.
+
+| Option | Why not |
+| --- | --- |
+| Broadcast | Every node's link and control loop would carry every message |
+| Each channel has an owner, by its hash | A subscription costs one round trip instead of 180 messages. But a message takes two hops, a third node's failure loses it, one publisher's channels lose their order, and patterns still go everywhere. |
+| Subscriptions in etcd | A write per SUBSCRIBE, and none during an outage |
+| Shard channels on the log stream, unlogged | A second mechanism, and the delayed feed would add up to 25 ms |
+| **The subscriber's node sends its topics to the others, which send back what matches** | Chosen |
+
+The cost is on the other side: each new channel is sent to every node, and takes memory there.
+Changes are batched per turn, and a shard channel goes only to the nodes of its shard.
+
+A link is an ordinary client connection to the seed port, with one further command. So it has TLS,
+the node login, the limit on unread output and the order of replies and pushes without new code.
+Links open at the node's first subscription; a cluster without subscribers has none.
+
+SUBSCRIBE waits for the replies of all links. A link whose oldest request is 1 s old is not waited
+for, so a paused node costs 1 s once, instead of once per subscription.
+
+## Within a node
+
+Copies run on several threads. One broker with a mutex matches a message against the topics of each
+port, and appends a pointer to that port's mailbox. The port matches it again against its own
+clients. So the lock is held for a time that depends on the ports and patterns, not on the clients.
+
+In Redis the fan-out slows the publisher, because both share a thread. Here a publisher could
+outrun another loop, so PUBLISH waits while 1 MiB is queued. The wait ends after 100 ms, or one
+stalled loop would stop every publisher of the node.
+
+Patterns are tested one by one, as in Redis. An index by literal prefix would help from thousands of
+patterns on; no library that was read creates that many.
+
+## Order with writes
+
+A message of a script or a block is an effect of its transaction. A plain PUBLISH has no
+transaction, but `SET; PUBLISH` in one pipeline is common, and the SET may still be discarded. So
+PUBLISH waits for the earlier replies if any has a barrier, and otherwise for nothing.
+
+## Left out
+
+SUBSCRIBE within MULTI is refused. An EXEC can restart or be refused after its commands have run, and
+a RESP2 client would then get messages that it does not expect. Valkey accepts it, but its reply to
+several channels does not even fit the array of EXEC.

@@ -1,0 +1,214 @@
+"""Messages between nodes, and through failures and moves."""
+
+import re
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import Connection, ReplyError, compute_slot, wait_until
+
+
+@pytest.fixture
+def connect():
+    with ExitStack() as stack:
+        yield lambda address: stack.enter_context(Connection(address))
+
+
+def subscribe(connection, command, name):
+    assert connection.execute_command(command, name)[:2] == [command.encode(), name.encode()]
+    return connection
+
+
+def read_payloads(connection, count):
+    return [connection.read_reply()[-1].decode() for _ in range(count)]
+
+
+def read_events_until(connection, last_payload):
+    """Returns (channel, payload) for each message before the one with `last_payload`."""
+    events = []
+    while (message := connection.read_reply())[-1] != last_payload.encode():
+        events.append((message[-2].decode(), message[-1].decode()))
+    return events
+
+
+def enable_events(cluster, connect, classes):
+    connect(cluster.get_seeds()[0]).execute_command(
+        "config", "set", "notify-keyspace-events", classes
+    )
+    for shard in (0, 1):
+        for copy in cluster.get_copies(shard):
+            wait_for_events_setting(connect(copy["address"]), classes)
+
+
+def wait_for_events_setting(connection, classes):
+    request = ("config", "get", "notify-keyspace-events")
+    wait_until(
+        lambda: connection.execute_command(*request)[1].decode() == classes, "the setting arrives"
+    )
+
+
+def test_each_subscriber_gets_each_message_once_and_in_order(cluster, connect):
+    addresses = [*cluster.get_seeds(), *(copy["address"] for copy in cluster.get_copies(0))]
+    subscribers = [subscribe(connect(address), "subscribe", "news") for address in addresses]
+    subscribers += [subscribe(connect(address), "psubscribe", "n*s") for address in addresses]
+    for address in addresses:
+        payloads = [f"{address} {index}" for index in range(300)]
+        replies = connect(address).execute_pipeline(("publish", "news", text) for text in payloads)
+        assert set(replies) == {2}
+        for subscriber in subscribers:
+            assert read_payloads(subscriber, len(payloads)) == payloads
+    for subscriber in subscribers:
+        assert subscriber.execute_command("ping") == [b"pong", b""]
+
+
+def test_a_node_gets_only_the_channels_of_its_subscribers(cluster, connect):
+    def count_input_bytes():
+        pid = cluster.get_pid(cluster.node_names[1])
+        command = ["ss", "--tcp", "--info", "--processes", "--oneline"]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        counts = (re.search(r"bytes_received:(\d+)", line) for line in lines if f"={pid}," in line)
+        return sum(int(count[1]) for count in counts if count)
+
+    publisher, subscriber = map(connect, cluster.get_seeds()[:2])
+    subscribe(subscriber, "subscribe", "selected")
+    payload = "x" * 2**20
+    initial_bytes = count_input_bytes()
+    publisher.execute_pipeline([("publish", "other", payload)] * 20)
+    publisher.execute_command("publish", "selected", payload)
+    assert read_payloads(subscriber, 1) == [payload]
+    assert len(payload) <= count_input_bytes() - initial_bytes < 10 * len(payload)
+
+
+def test_subscriptions_work_beside_a_paused_node_and_after_its_restart(cluster, connect):
+    first, second, third = cluster.get_seeds()
+    cluster.pause_node(cluster.node_names[2])
+    subscriber = subscribe(connect(first), "subscribe", "news")
+    connect(second).execute_command("publish", "news", "paused")
+    assert read_payloads(subscriber, 1) == ["paused"]
+    cluster.kill_node(cluster.node_names[2])
+    cluster.start_node(cluster.node_names[2])
+
+    def is_delivered():
+        connect(third).execute_command("publish", "news", "restarted")
+        subscriber.send_command("ping")
+        is_message = subscriber.read_reply()[0] == b"message"
+        return is_message and subscriber.read_reply()
+
+    wait_until(is_delivered, "the restarted node has the subscription")
+
+
+def test_shard_channels_follow_their_slot(cluster, connect):
+    slot = compute_slot("room")
+    source = cluster.find_shard(slot)
+    subscribers = [
+        subscribe(connect(copy["address"]), "ssubscribe", "room")
+        for copy in cluster.get_copies(source)
+    ]
+    with pytest.raises(ReplyError, match="MOVED"):
+        connect(cluster.get_primary(1 - source)["address"]).execute_command("ssubscribe", "room")
+    client = cluster.create_client()
+    for payload in ("before", "after"):
+        client.execute_command("spublish", "room", payload)
+        assert [read_payloads(subscriber, 1) for subscriber in subscribers] == [[payload]] * 3
+        cluster.run_admin_command("failover", "--shard", source, "--wait")
+
+    cluster.migrate_slots(slot, 1 - source)
+    for subscriber in subscribers:
+        assert subscriber.read_reply() == [b"sunsubscribe", b"room", 0]
+        assert subscriber.execute_command("ping") == "PONG"
+    subscriber = subscribe(cluster.connect_to_primary("room"), "ssubscribe", "room")
+    client.execute_command("spublish", "room", "moved")
+    assert read_payloads(subscriber, 1) == ["moved"]
+
+
+def test_nothing_is_published_before_its_write_is_committed(cluster, connect):
+    enable_events(cluster, connect, "$E")
+    shard = cluster.find_shard(compute_slot("order"))
+    primary = cluster.get_primary(shard)
+    subscriber = subscribe(connect(primary["address"]), "psubscribe", "*")
+    replica_nodes = [copy["node"] for copy in cluster.get_copies(shard, "replica")]
+    script = "redis.call('publish', 'c', 'script'); return redis.call('incr', KEYS[1])"
+    requests = [
+        [("multi",), ("publish", "c", "block"), ("incr", "order"), ("exec",)],
+        [("eval", script, 1, "order")],
+        [("incr", "order"), ("publish", "c", "pipeline")],
+    ]
+    writers = [connect(primary["address"]) for _ in requests]
+    marker = connect(primary["address"])
+    for node in replica_nodes:
+        cluster.pause_node(node)
+    for writer, commands in zip(writers, requests, strict=True):
+        for command in commands:
+            writer.send_command(*command)
+    wait_until(
+        lambda: re.search(
+            rb"cmdstat_eval:calls=1.*cmdstat_publish|cmdstat_publish.*cmdstat_eval:calls=1",
+            marker.execute_command("info", "commandstats"),
+            re.DOTALL,
+        ),
+        "the requests have started",
+    )
+    marker.execute_command("publish", "c", "paused")
+    assert read_events_until(subscriber, "paused") == []
+    for node in replica_nodes:
+        cluster.resume_node(node)
+    replies = [
+        [writer.read_reply() for _ in commands]
+        for writer, commands in zip(writers, requests, strict=True)
+    ]
+    expected = ["pipeline"]
+    for name, reply in (
+        ("block", replies[0][-1]),
+        ("script", replies[1][0]),
+        (None, replies[2][0]),
+    ):
+        if not isinstance(reply, ReplyError):
+            expected += [name, "order"] if name else ["order"]
+    assert sorted(read_payloads(subscriber, len(expected))) == sorted(expected)
+    assert subscriber.execute_command("ping") == [b"pong", b""]
+
+
+def test_a_subscriber_that_does_not_read_is_disconnected(cluster, connect):
+    first, second, _ = cluster.get_seeds()
+    slow, fast = (subscribe(connect(first), "subscribe", "news") for _ in range(2))
+    publisher = connect(second)
+    for _ in range(100):
+        publisher.execute_command("publish", "news", b"x" * 2**20)
+        assert len(fast.read_reply()[2]) == 2**20
+    assert connect(first).execute_command("pubsub", "numsub", "news") == [b"news", 1]
+    with pytest.raises(ConnectionError):
+        read_payloads(slow, 100)
+
+
+def test_keys_that_nobody_reads_expire_with_an_event_after_a_restart(cluster, connect):
+    enable_events(cluster, connect, "xE")
+    client = cluster.create_client()
+    keys = {f"cart:{index}" for index in range(500)}
+    for key in keys:
+        client.execute_command("set", key, "items")
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    cluster.run_admin_command("failover", "--shard", 0, "--wait")
+    channel = "__keyevent@0__:expired"
+    seed_subscriber = subscribe(connect(cluster.get_seeds()[0]), "subscribe", channel)
+    subscribers = [
+        subscribe(connect(copy["address"]), "subscribe", channel) for copy in cluster.get_copies(0)
+    ]
+    client = cluster.create_client()
+    for key in keys:
+        client.execute_command("pexpire", key, 100)
+    assert sorted(read_payloads(seed_subscriber, len(keys))) == sorted(keys)
+    [slots] = (shard["slots"] for shard in cluster.get_status()["shards"] if shard["id"] == 0)
+    shard_keys = [key for key in keys if any(a <= compute_slot(key) <= b for a, b in slots)]
+    for subscriber in subscribers:
+        assert sorted(read_payloads(subscriber, len(shard_keys))) == sorted(shard_keys)
+        assert subscriber.execute_command("ping") == [b"pong", b""]
+
+
+def test_the_setting_of_the_node_applies_until_a_client_sets_one(start_cluster, connect):
+    cluster = start_cluster(notify_keyspace_events="Egx")
+    wait_for_events_setting(connect(cluster.get_seeds()[1]), "gxE")
+    enable_events(cluster, connect, "")
+    with pytest.raises(ReplyError, match="supports only 'notify-keyspace-events', not 'maxmemory'"):
+        connect(cluster.get_seeds()[0]).execute_command("config", "set", "maxmemory", "1")
