@@ -141,7 +141,7 @@ Task<Status> RestoreArchive(const ClusterAccess& cluster, archive::Archive& sour
                             std::span<const RestorePlan> plans, bool replaces_keys,
                             BackupProgress& progress, SlotSet& restored_slots,
                             RestoreReport& report) {
-  CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await cluster.fetch_layout());
+  CO_ASSIGN_OR_RETURN(const ClusterLayout layout, co_await FetchLayoutWithRetry(cluster));
   PeerNetwork peers(cluster.runtime, /*listener=*/nullptr, layout.cluster_id, CopyId{},
                     cluster.security);
   SlotRestorer restorer(cluster, progress, restored_slots, report);

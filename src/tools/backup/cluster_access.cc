@@ -47,6 +47,16 @@ Task<Status> RunRound(const ClusterAccess& cluster, SlotSet& remaining, size_t c
   co_return transient_failure;
 }
 
+template <typename T>
+Task<Result<T>> FetchWithRetry(Runtime& runtime, const std::function<Task<Result<T>>()>& fetch) {
+  const MonotonicTime deadline = runtime.Now() + kShardRetryTimeout;
+  while (true) {
+    Result<T> result = co_await fetch();
+    if (result || runtime.Now() >= deadline) co_return result;
+    co_await runtime.Sleep(kShardRetryDelay);
+  }
+}
+
 }  // namespace
 
 Result<ClusterLayout> DescribeLayout(const ClusterView& view) {
@@ -79,13 +89,12 @@ Result<RecoveryEpochs> CollectRecoveryEpochs(const ClusterView& view) {
   return epochs;
 }
 
+Task<Result<ClusterLayout>> FetchLayoutWithRetry(const ClusterAccess& cluster) {
+  return FetchWithRetry(cluster.runtime, cluster.fetch_layout);
+}
+
 Task<Result<RecoveryEpochs>> FetchRecoveryEpochsWithRetry(const ClusterAccess& cluster) {
-  const MonotonicTime deadline = cluster.runtime.Now() + kShardRetryTimeout;
-  while (true) {
-    Result<RecoveryEpochs> epochs = co_await cluster.fetch_recovery_epochs();
-    if (epochs || cluster.runtime.Now() >= deadline) co_return epochs;
-    co_await cluster.runtime.Sleep(kShardRetryDelay);
-  }
+  return FetchWithRetry(cluster.runtime, cluster.fetch_recovery_epochs);
 }
 
 Task<Result<LogAddress>> FetchBackupCut(PeerNetwork& network, const ClusterLayout::Shard& shard) {

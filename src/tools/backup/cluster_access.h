@@ -45,6 +45,8 @@ struct ClusterAccess {
 inline constexpr Duration kShardRetryTimeout = 1min;
 inline constexpr Duration kShardRetryDelay = 200ms;
 
+// A node that has just started has no view of the cluster yet.
+Task<Result<ClusterLayout>> FetchLayoutWithRetry(const ClusterAccess& cluster);
 Task<Result<RecoveryEpochs>> FetchRecoveryEpochsWithRetry(const ClusterAccess& cluster);
 // An address that includes every write that the shard has acknowledged.
 Task<Result<LogAddress>> FetchBackupCut(PeerNetwork& network, const ClusterLayout::Shard& shard);

@@ -55,7 +55,7 @@ class RestoreRun {
       co_return MakeError(ErrorCode::kInvalidArgument, "the backup in {} has none of the slots {}",
                           options_.directory, options_.slots.ToString());
     }
-    CO_ASSIGN_OR_RETURN(layout_, co_await cluster_.fetch_layout());
+    CO_ASSIGN_OR_RETURN(layout_, co_await FetchLayoutWithRetry(cluster_));
     for (const BackupManifest::Part& stored : manifest_.parts) {
       if (!(stored.slots & slots).empty()) CO_RETURN_IF_ERROR(co_await InspectPart(stored));
     }
