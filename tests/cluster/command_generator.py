@@ -5,7 +5,7 @@ import re
 
 KEYS_BY_TYPE = {
     kind: [f"{{diff}}{kind}{index}" for index in range(3)]
-    for kind in ("string", "hash", "set", "zset")
+    for kind in ("string", "hash", "set", "zset", "stream")
 }
 GENERAL_KEYS = [key for keys in KEYS_BY_TYPE.values() for key in keys]
 # Lexicographic ranges are defined only if all scores are equal, so this key has its own requests.
@@ -17,6 +17,7 @@ SKETCH_KEYS = [f"{{diff}}sketch{index}" for index in range(3)]
 EDGE_INTEGERS = [str(value) for value in (2**63 - 1, -(2**63), 2**63, 1000, -1000)]
 EDGE_FLOATS = ["inf", "-inf", "+inf", "-0", "1e308", "5e-324", "1e-7", "0.1", "3e18", "1e21", ".5"]
 EDGE_NAMES = ["", "m1\0", "\xff", "a\r\nb", "7", "m" * 200]
+EDGE_IDS = ["0", "0-0", "0-1", "+1-01", "1-", "-", "1-2-3", str(2**64), f"0-{2**64 - 1}", "1-*", ""]
 INVALID_ARGUMENTS = ["", "x", "0", "-1", "2", "01", "1.5", "nan", "(", "nx", "limit", "withscores"]
 
 # In a template, an upper-case word is a placeholder, a|b is a choice, [x] is optional and <x>
@@ -29,6 +30,7 @@ rename|renamenx|copy STRING STRING
 rename|renamenx|copy HASH HASH
 copy SET SET [replace]
 copy ZSET ZSET [replace]
+copy|rename STREAM STREAM
 get|getdel|strlen|incr|decr STRING
 set STRING VALUE [nx|xx] [get] [keepttl]
 set STRING VALUE ifeq VALUE [get]
@@ -117,6 +119,57 @@ sscan SET 0 [match PATTERN] [count 0|50]
 zscan ZSET 0 [match PATTERN] [count 0|50] [noscores]
 """.strip().splitlines()
 
+MUTABLE_STREAM_TEMPLATES = """
+xadd STREAM NEWID <NAME VALUE>
+xadd STREAM [nomkstream] NEWID NAME VALUE|VALUE|LARGEVALUE
+xadd STREAM maxlen [=] LENGTH [nomkstream] NEWID NAME VALUE
+xadd STREAM minid [=] OLDID NEWID NAME VALUE
+xtrim STREAM maxlen [=] LENGTH
+xtrim STREAM minid|minid|maxlen [=] OLDID [limit COUNT]
+xdel STREAM <ID>
+xlen STREAM
+xrange|xrevrange STREAM IDBOUND IDBOUND [count COUNT]
+xsetid STREAM ID [entriesadded RANK] [maxdeletedid ID]
+xack STREAM GROUP <ID>
+xack STREAM GROUP <ID> <ID> <ID>
+xpending STREAM GROUP
+""".strip().splitlines()
+
+# The differences of a mutation would be in the keys, or depend on the clock.
+FIXED_STREAM_TEMPLATES = """
+xread [count COUNT] streams STREAM ID|$|+|>
+xread [block 1|1|-1|x] [count COUNT] streams STREAM STREAM ID|$|+ ID|$|+
+xread noack|group|x|streams [GROUP] [CONSUMER] streams STREAM ID [ID]
+xreadgroup group GROUP CONSUMER [count COUNT] [block 1] streams STREAM >
+xreadgroup group GROUP CONSUMER [count COUNT] [noack] streams STREAM ID|0|>|>|$|+
+xreadgroup group GROUP CONSUMER count COUNT streams STREAM STREAM ID|>|> ID|>|>
+xreadgroup count COUNT noack|x|block noack streams STREAM >
+xgroup create STREAM GROUP ID|$|0 [mkstream] [entriesread COUNT]
+xgroup create STREAM GROUP $|0 mkstream [x|mkstream|entriesread]
+xgroup setid STREAM GROUP ID|$|- [entriesread COUNT]
+xgroup destroy STREAM GROUP|absent|absent|absent
+xgroup createconsumer|delconsumer STREAM GROUP CONSUMER
+xpending STREAM GROUP [idle IDLE] IDBOUND IDBOUND COUNT [CONSUMER]
+xpending STREAM GROUP [idle IDLE] - + RANK [CONSUMER]
+xclaim STREAM GROUP CONSUMER IDLE <ID> [force] [justid] [retrycount COUNT] [lastid OLDID]
+xclaim STREAM GROUP CONSUMER IDLE <ID> idle|time 1000000000|-5|x [force]
+xautoclaim STREAM GROUP CONSUMER IDLE IDBOUND|0|- [count COUNT] [justid]
+xinfo stream|groups STREAM
+xinfo stream STREAM full|full|x [count COUNT]
+xinfo consumers STREAM GROUP
+""".strip().splitlines()
+
+MUTABLE_TEMPLATES += MUTABLE_STREAM_TEMPLATES
+FIXED_TEMPLATES += FIXED_STREAM_TEMPLATES
+# With these alone, streams get long and have many pending entries.
+STREAM_TEMPLATES = [
+    *MUTABLE_STREAM_TEMPLATES,
+    *FIXED_STREAM_TEMPLATES,
+    *["xadd STREAM NEWID <NAME VALUE>"] * 8,
+    "dump STREAM",
+    "copy STREAM STREAM [replace]",
+]
+
 GROWTH_TEMPLATES = [
     ("hset HASH", "NAME VALUE"),
     ("sadd SET", "NAME"),
@@ -134,8 +187,10 @@ def list_generated_commands():
 class CommandGenerator:
     """Draws members from `name_count` names, which determines the size of the collections."""
 
-    def __init__(self, seed, name_count):
+    def __init__(self, seed, name_count, templates=None):
         self.random = random.Random(seed)
+        self.templates = templates or MUTABLE_TEMPLATES + FIXED_TEMPLATES
+        self.stream_time = 0
         self.name_count = name_count
         choice, randint = self.random.choice, self.random.randint
         self.placeholders = {
@@ -161,6 +216,14 @@ class CommandGenerator:
             "LARGEVALUE": lambda: "v" * randint(1000, 5000),
             "COUNT": lambda: str(randint(-2, 8)),
             "INTEGER": lambda: self.choose_value(randint(-6, 12), EDGE_INTEGERS),
+            "NEWID": self.generate_new_id,
+            "ID": self.generate_id,
+            "OLDID": lambda: self.generate_id(max_age=name_count + 100),
+            "IDBOUND": lambda: choice(["-", "+", self.generate_id(), "(" + self.generate_id()]),
+            "LENGTH": lambda: self.choose_value(randint(0, 3 * name_count), ["-1", "x", "999"]),
+            "GROUP": lambda: self.choose_value("g1", ["g1", "g2", ""]),
+            "CONSUMER": lambda: choice(["c1", "c2", "c3", "", "c\xff"]),
+            "IDLE": lambda: self.choose_value(0, ["-1", "x", "100000000", "100000000"]),
             "RANK": lambda: str(randint(0, name_count)),
             "FLOAT": self.generate_float,
             "BOUND": lambda: choice(["", "("]) + self.generate_float(),
@@ -183,6 +246,17 @@ class CommandGenerator:
     def generate_name(self):
         return self.choose_value(f"m{self.random.randrange(self.name_count)}", EDGE_NAMES)
 
+    def generate_new_id(self):
+        self.stream_time += self.random.random() < 0.3
+        suffix = self.random.choice(["-*"] * 8 + ["", "-2", "-300", f"-{2**64 - 1}"])
+        return f"{self.stream_time}{suffix}" if self.random.random() < 0.97 else self.generate_id()
+
+    def generate_id(self, max_age=12):
+        if self.random.random() < 0.04:
+            return self.random.choice(EDGE_IDS)
+        millis = max(self.stream_time - self.random.randint(-1, max_age), 0)
+        return f"{millis}{self.random.choice(['', '-0', '-0', '-1'])}"
+
     def generate_float(self):
         return self.choose_value(
             self.random.randint(-20, 20) / self.random.choice([1, 4, 7]), EDGE_FLOATS
@@ -202,7 +276,7 @@ class CommandGenerator:
         if self.random.random() < 0.04:
             prefix, member = self.random.choice(GROWTH_TEMPLATES)
             return self.expand_template(prefix + f" {member}" * self.name_count)
-        template = self.random.choice(MUTABLE_TEMPLATES + FIXED_TEMPLATES)
+        template = self.random.choice(self.templates)
         request = self.expand_template(template)
         if template in MUTABLE_TEMPLATES and self.random.random() < 0.15:
             # Inserts, replaces or removes one argument.

@@ -10,6 +10,8 @@ UNORDERED_COMMANDS = {"hgetall", "hkeys", "hvals", "smembers", "sunion", "sinter
 TIME_TOLERANCES = {"ttl": 60, "expiretime": 60, "pttl": 60_000, "pexpiretime": 60_000}
 MEMBER_LOOKUPS = {"hrandfield": "hget", "srandmember": "sismember", "zrandmember": "zscore"}
 CONTENT_REQUESTS = [["get"], ["hgetall"], ["smembers"], ["zrange", "0", "-1", "withscores"]]
+STREAM_TREE_FIELDS = {"radix-tree-keys", "radix-tree-nodes"}
+STREAM_TIME_FIELDS = {"idle", "inactive", "seen-time", "active-time"}
 
 
 class Reply(NamedTuple):
@@ -97,10 +99,27 @@ def scan_collection(connection, request):
 def are_equivalent_replies(name, actual, expected):
     """Compares two unequal replies of the same shape."""
     texts = actual.flatten(), expected.flatten()
-    if name.startswith("z"):
+    if name.startswith(("z", "bz")):
         return all(map(is_equivalent_text, *texts))
     first, second = (sorted(group_elements(side, 2 if name == "hgetall" else 1)) for side in texts)
     return name in UNORDERED_COMMANDS and first == second
+
+
+def are_equivalent_stream_reports(actual, expected, field_name=None):
+    """For XINFO and XPENDING, whose times differ. `field_name` is the preceding element."""
+    if field_name in STREAM_TREE_FIELDS or actual == expected:
+        return True
+    if isinstance(actual.value, list):
+        names = [None, *(element.value for element in actual.value)]
+        # A pending entry is an ID, possibly a consumer, a time and a delivery count.
+        if [element.wire_type for element in actual.value] in (list("$::"), list("$$::")):
+            names[-3] = "idle"
+        names = [name if isinstance(name, str) else None for name in names]
+        return all(map(are_equivalent_stream_reports, actual.value, expected.value, names))
+    if field_name not in STREAM_TIME_FIELDS or actual.wire_type != ":":
+        return False
+    times = int(actual.value), int(expected.value)
+    return min(times) >= 0 and max(times) - min(times) <= TIME_TOLERANCES["pttl"]
 
 
 class ReplyComparison:
@@ -136,6 +155,8 @@ class ReplyComparison:
             self.reference.execute_command("sadd", request[1], *expected.flatten())
             removed = self.reference.execute_command("srem", request[1], *actual.flatten())
             assert int(removed.value) == len(actual.flatten()), context
+        elif name in ("xinfo", "xpending"):
+            assert are_equivalent_stream_reports(actual, expected), context
         elif name == "dump":
             self.check_payload(request[1], actual.value)
         else:
@@ -164,3 +185,4 @@ class ReplyComparison:
     def check_content(self, key):
         for name, *arguments in [["pexpiretime"], *CONTENT_REQUESTS]:
             self.check_request([name, key, *arguments])
+        self.check_request(["xinfo", "stream", key, "full", "count", "0"])

@@ -6,7 +6,13 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from command_generator import ALL_KEYS, CommandGenerator, list_generated_commands
+from command_generator import (
+    ALL_KEYS,
+    KEYS_BY_TYPE,
+    STREAM_TEMPLATES,
+    CommandGenerator,
+    list_generated_commands,
+)
 from harness import compute_slot
 from lua_library_requests import generate_library_requests
 from reply_comparison import ReplyComparison, WireConnection
@@ -61,6 +67,24 @@ def test_replies_match_valkey(cluster, valkey_address, seed, protocol, name_coun
         pinkv.connect(cluster.get_seeds()[0])
         encodings |= compare_requests(comparison, generator)
     assert encodings >= (RANGE_INDEX_ENCODINGS if name_count > 128 else {"listpack"})
+
+
+@pytest.mark.parametrize(("seed", "protocol", "name_count"), [(7, 2, 8), (8, 3, 100)])
+def test_stream_replies_match_valkey(cluster, valkey_address, seed, protocol, name_count):
+    generator = CommandGenerator(seed, name_count, STREAM_TEMPLATES)
+    slot = compute_slot(ALL_KEYS[0])
+    with (
+        closing(WireConnection(cluster.get_seeds()[0], protocol)) as pinkv,
+        closing(WireConnection(valkey_address, protocol)) as valkey,
+    ):
+        comparison = ReplyComparison(pinkv, valkey)
+        for _ in range(3):
+            for key in KEYS_BY_TYPE["stream"]:
+                comparison.check_request(["del", key])
+                comparison.check_request(["xgroup", "create", key, "g1", "0", "mkstream"])
+            for _ in range(2):
+                compare_requests(comparison, generator)
+                cluster.migrate_slots(slot, 1 - cluster.find_shard(slot))
 
 
 def test_commands_on_paged_strings_match_valkey(cluster, valkey_address):
@@ -238,6 +262,12 @@ def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_a
         """Maps each name to its arity, flags, key positions and ACL categories."""
         with closing(WireConnection(address, 3)) as connection:
             rows = connection.execute_command("command").value
+        rows += [
+            row
+            for parent in rows
+            if parent.value[0].value[0] == "x"
+            for row in parent.value[9].value
+        ]
         return {row.value[0].value: [field.flatten() for field in row.value[1:7]] for row in rows}
 
     actual = describe_commands(shared_cluster.get_seeds()[0])
@@ -249,6 +279,7 @@ def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_a
         and not {"@transaction", "@scripting"} & set(categories)
     }
     # ReplyComparison follows each DUMP with a RESTORE.
-    assert data_commands == list_generated_commands() | {"restore"}
+    parent_names = {name.partition("|")[0] for name in data_commands}
+    assert parent_names == list_generated_commands() | {"restore"}
     for name in data_commands:
         assert actual[name] == expected[name], name

@@ -65,7 +65,7 @@ def _fill_collections(connection: Connection, member_count: int) -> None:
         connection.execute_command("SADD", "{k}other", *members[::2])
 
 
-def _read_cpu_nanoseconds(pid: int) -> int:
+def read_cpu_nanoseconds(pid: int) -> int:
     """Returns the time of the busiest thread, which executes the commands."""
     times = []
     for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
@@ -76,7 +76,7 @@ def _read_cpu_nanoseconds(pid: int) -> int:
     return max(times)
 
 
-def _run_batch(connection: Connection, requests: bytes) -> None:
+def run_batch(connection: Connection, requests: bytes) -> None:
     """Discards the replies without parsing them, so that the client keeps up with the server."""
     data = requests + encode_request("ECHO", _END_MARKER)
     sender = threading.Thread(target=connection.socket.sendall, args=(data,))
@@ -104,11 +104,11 @@ def _measure_command(
         batch_size = 1
         while True:
             requests = b"".join(encode_request(*draw_arguments()) for _ in range(batch_size))
-            start_nanoseconds = _read_cpu_nanoseconds(system.pids[0])
-            _run_batch(connection, requests)
+            start_nanoseconds = read_cpu_nanoseconds(system.pids[0])
+            run_batch(connection, requests)
             # The kernel updates a thread's time when it blocks.
             time.sleep(0.001)
-            seconds = (_read_cpu_nanoseconds(system.pids[0]) - start_nanoseconds) / 1e9
+            seconds = (read_cpu_nanoseconds(system.pids[0]) - start_nanoseconds) / 1e9
             if seconds >= MIN_SAMPLE_SECONDS or batch_size == MAX_BATCH_SIZE:
                 return 1e6 * seconds / batch_size
             batch_size *= 8

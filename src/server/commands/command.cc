@@ -34,6 +34,11 @@ Result<KeyNames> KeyNames::Find(const Command& command, Arguments arguments) {
     const int64_t last = keys.last < 0 ? std::ssize(arguments) + keys.last : keys.last;
     names.range_count_ =
         keys.step == 1 ? last - keys.first + 1 : (last - keys.first) / keys.step + 1;
+    names.first_index_ = keys.first;
+  } else if (keys.after_keyword != nullptr) {
+    ASSIGN_OR_RETURN(const KeyArgumentRange range, keys.after_keyword->find_range(arguments));
+    names.first_index_ = range.first_index;
+    names.range_count_ = range.count;
   }
   return names;
 }

@@ -106,6 +106,19 @@ struct KeyCountErrors {
   std::string_view too_large = "ERR syntax error";
 };
 
+struct KeyArgumentRange {
+  size_t first_index = 0;
+  size_t count = 0;
+};
+
+// Keys that follow a keyword, and fill half of the remaining arguments.
+struct KeywordKeys {
+  std::string_view keyword;
+  int search_index = 1;  // From which clients look for the keyword.
+  // Parses the options before them. It finds a key, or fails with the error reply.
+  Result<KeyArgumentRange> (*find_range)(Arguments) = nullptr;
+};
+
 // The keys among the arguments: a fixed range, followed by a counted list. Either may be absent.
 struct KeyPositions {
   int first = 0;  // 0 if there is no range.
@@ -114,12 +127,14 @@ struct KeyPositions {
   int count_index = 0;  // The index of `numkeys`, which its keys follow; 0 if there is none.
   const KeyCountErrors* count_errors = nullptr;
   int min_count = 1;
+  const KeywordKeys* after_keyword = nullptr;  // Instead of the range and the list.
 };
 
 inline constexpr KeyPositions kNoKeys{};
 inline constexpr KeyPositions kOneKey{1, 1};
 inline constexpr KeyPositions kTwoKeys{1, 2};
 inline constexpr KeyPositions kAllKeys{1, -1};
+inline constexpr KeyPositions kSubcommandKey{2, 2};
 
 // The one member of its first key that a command looks up.
 struct MemberAccess {
@@ -155,6 +170,9 @@ struct CommandContext {
   const absl::FunctionRef<Status()>* check_abort = nullptr;
   BlockingState* blocking = nullptr;  // Null unless the request may wait. See blocking.h.
   CommandObserver* observer = nullptr;
+  // Set by the observer. The handler adds the index of each key with a keyspace event that only it
+  // can know of: the trimming by XADD, or the creation of a consumer.
+  std::vector<size_t>* side_effect_keys = nullptr;
 };
 
 // Call it through ExecuteCommand.
@@ -195,7 +213,7 @@ class KeyNames {
 
   size_t size() const { return range_count_ + counted_count_; }
   std::string_view operator[](size_t index) const {
-    return arguments_[index < range_count_ ? positions_->first + index * positions_->step
+    return arguments_[index < range_count_ ? first_index_ + index * positions_->step
                                            : positions_->count_index + 1 +
                                                  (index - range_count_) * positions_->step];
   }
@@ -203,6 +221,7 @@ class KeyNames {
  private:
   const KeyPositions* positions_ = nullptr;
   Arguments arguments_;
+  size_t first_index_ = 0;
   size_t range_count_ = 0;
   size_t counted_count_ = 0;
 };

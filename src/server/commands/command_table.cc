@@ -102,6 +102,11 @@ CommandTable::CommandTable() {
   add_family(GetSortedSetCommands(), AclCategory::kSortedSet);
   add_family(GetSortedSetRangeCommands(), AclCategory::kSortedSet);
   add_family(GetSortedSetAlgebraCommands(), AclCategory::kSortedSet);
+  add_family(GetStreamCommands(), AclCategory::kStream);
+  add_family(GetStreamReadCommands(), AclCategory::kStream);
+  add_family(GetStreamGroupCommands(), AclCategory::kStream);
+  add_family(GetStreamPendingCommands(), AclCategory::kStream);
+  add_family(GetStreamInfoCommands(), AclCategory::kStream);
 }
 
 void CommandTable::Add(Command command) {

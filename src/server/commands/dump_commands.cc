@@ -8,6 +8,7 @@
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
 #include "server/commands/rdb_payload.h"
+#include "server/commands/rdb_stream.h"
 #include "server/resp/request_parser.h"
 
 namespace pinkv {
@@ -51,13 +52,18 @@ Task<Status> WriteStringPayload(CommandContext& context) {
 Task<Status> WriteCollectionPayload(CommandContext& context, ValueType type) {
   ReplyWriter& reply = context.reply;
   const size_t offset = reply.size();
+  const auto check_size = [&]() -> Status {
+    RETURN_IF_ERROR(CheckPayloadSize(reply.size() - offset));
+    return reply.CheckSize();
+  };
+  if (type == ValueType::kStream) co_return co_await WriteRdbStream(context, check_size);
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
   WriteRdbHeader(reply, type, member_count);
   const auto write_member = [&](const CollectionMember& member) {
     WriteRdbMember(reply, type, member);
-    return CheckPayloadSize(reply.size() - offset) && reply.CheckSize();
+    return check_size().has_value();
   };
   co_return co_await collection.ScanRanks({0, member_count}, Direction::kAscending, write_member);
 }
@@ -74,7 +80,7 @@ Task<Status> HandleDump(CommandContext& context) {
   CO_RETURN_IF_ERROR(co_await (info->type == ValueType::kString
                                    ? WriteStringPayload(context)
                                    : WriteCollectionPayload(context, info->type)));
-  WriteRdbVersion(reply);
+  WriteRdbVersion(reply, info->type);
   CO_RETURN_IF_ERROR(CheckPayloadSize(reply.size() - offset));
   // A later call at the same size does not move the reply.
   CO_RETURN_IF_ERROR(reply.CheckSize());
@@ -171,8 +177,12 @@ Task<Status> HandleRestore(CommandContext& context) {
   CO_ASSIGN_OR_RETURN(const UnixMillis expiry,
                       ParseExpiry(context, context.arguments[2], options.expiry_format, 0));
   CO_ASSIGN_OR_RETURN(const auto payload, co_await ParsePayload(context, context.arguments[3]));
-  CO_RETURN_IF_ERROR(co_await ValidateMembers(context, payload));
-  CO_RETURN_IF_ERROR(co_await RestoreValue(context, payload));
+  if (payload.type == ValueType::kStream) {
+    CO_RETURN_IF_ERROR(co_await RestoreRdbStream(context, payload));
+  } else {
+    CO_RETURN_IF_ERROR(co_await ValidateMembers(context, payload));
+    CO_RETURN_IF_ERROR(co_await RestoreValue(context, payload));
+  }
   if (ttl != 0) ExpireKeyAt(context.transaction, key, expiry);
   context.reply.WriteOk();
   co_return {};

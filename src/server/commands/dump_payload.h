@@ -16,14 +16,9 @@ inline constexpr std::string_view kBadPayloadError = "ERR Bad data format";
 inline constexpr std::string_view kPayloadChecksumError =
     "ERR DUMP payload version or checksum are wrong";
 
-// Decodes one encoding of a value. A string is one member, whose value is the string.
-class PayloadReader {
+// Accounts for the buffers in which a payload is decoded.
+class PayloadMemory {
  public:
-  virtual ~PayloadReader() = default;
-
-  // Returns nullopt after the last member. The member is valid until the next call. A failure is a
-  // user error, or kLimitExceeded if the quota has no room for a decompressed string.
-  virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
   void ChargeTo(MemoryQuota& quota, uint64_t payload_bytes) {
     reservation_.emplace(quota);
     payload_bytes_ = payload_bytes;
@@ -46,6 +41,16 @@ class PayloadReader {
   uint64_t buffer_bytes_ = 0;
 };
 
+// Decodes one encoding of a value. A string is one member, whose value is the string.
+class PayloadReader : public PayloadMemory {
+ public:
+  virtual ~PayloadReader() = default;
+
+  // Returns nullopt after the last member. The member is valid until the next call. A failure is a
+  // user error, or kLimitExceeded if the quota has no room for a decompressed string.
+  virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
+};
+
 // A payload with a valid checksum and a supported encoding. Its members are not validated.
 struct DumpPayload {
   // Its buffers are charged to `quota`, unless that is null.
@@ -59,6 +64,7 @@ struct DumpPayload {
   std::string_view body;
   std::unique_ptr<PayloadReader> (*create_reader)(ValueType type, std::string_view body) = nullptr;
   bool allows_duplicates = false;
+  uint8_t rdb_type = 0;  // For a stream, which has no PayloadReader.
 };
 
 // Returns nullopt unless `bytes` have the version and the checksum of releases 0.1.0 and 0.2.0.

@@ -10,6 +10,13 @@ std::unexpected<Error> MakeArityError(std::string_view command_name) {
   return MakeUserError(fmt::format("ERR wrong number of arguments for '{}' command", command_name));
 }
 
+std::unexpected<Error> MakeSubcommandSyntaxError(std::string_view command_name,
+                                                 std::string_view subcommand) {
+  return MakeUserError(
+      fmt::format("ERR unknown subcommand or wrong number of arguments for '{}'. Try {} HELP.",
+                  subcommand, command_name));
+}
+
 bool IsUserError(const Error& error) { return error.code == ErrorCode::kUserError; }
 
 }  // namespace pinkv

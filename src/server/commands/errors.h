@@ -17,11 +17,15 @@ inline constexpr std::string_view kNotAFloatError = "ERR value is not a valid fl
 inline constexpr std::string_view kInvalidKeyCountError = "ERR numkeys should be greater than 0";
 inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
+inline constexpr std::string_view kNoSuchKeyError = "ERR no such key";
 inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name already exists.";
 
 // `reply` starts with an error code of the protocol, such as "ERR ".
 [[nodiscard]] std::unexpected<Error> MakeUserError(std::string_view reply);
 [[nodiscard]] std::unexpected<Error> MakeArityError(std::string_view command_name);
+// `command_name` is in upper case, and `subcommand` as the request has it.
+[[nodiscard]] std::unexpected<Error> MakeSubcommandSyntaxError(std::string_view command_name,
+                                                               std::string_view subcommand);
 bool IsUserError(const Error& error);
 
 }  // namespace pinkv

@@ -22,5 +22,10 @@ std::span<const Command> GetSetAlgebraCommands();
 std::span<const Command> GetSortedSetCommands();
 std::span<const Command> GetSortedSetRangeCommands();
 std::span<const Command> GetSortedSetAlgebraCommands();
+std::span<const Command> GetStreamCommands();
+std::span<const Command> GetStreamReadCommands();
+std::span<const Command> GetStreamGroupCommands();
+std::span<const Command> GetStreamPendingCommands();
+std::span<const Command> GetStreamInfoCommands();
 
 }  // namespace pinkv

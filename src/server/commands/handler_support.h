@@ -67,6 +67,12 @@ struct StoredString {
 // Fails with WRONGTYPE if the key is a collection.
 ReadyOrTask<Result<StoredString>> ReadString(Transaction& transaction, const Key& key);
 
+// See CommandContext::side_effect_keys. `key` is an element of context.keys.
+inline void ReportSideEffect(CommandContext& context, const Key& key) {
+  if (context.side_effect_keys == nullptr) return;
+  context.side_effect_keys->push_back(&key - context.keys.data());
+}
+
 // Returns whether the key existed.
 bool DeleteIfPresent(Transaction& transaction, const Key& key);
 

@@ -25,12 +25,17 @@ void WriteBitNames(ReplyWriter& reply, uint32_t bits, std::span<const std::strin
 
 using SearchParameters = std::initializer_list<std::pair<std::string_view, int>>;
 
-void WriteSearchStep(ReplyWriter& reply, std::string_view type, SearchParameters parameters) {
+void WriteSearchStep(ReplyWriter& reply, std::string_view type, SearchParameters parameters,
+                     std::string_view keyword = {}) {
   reply.WriteMapHeader(2);
   reply.WriteBulkString("type");
   reply.WriteBulkString(type);
   reply.WriteBulkString("spec");
-  reply.WriteMapHeader(parameters.size());
+  reply.WriteMapHeader(parameters.size() + !keyword.empty());
+  if (!keyword.empty()) {
+    reply.WriteBulkString("keyword");
+    reply.WriteBulkString(keyword);
+  }
   for (const auto& [name, value] : parameters) {
     reply.WriteBulkString(name);
     reply.WriteInteger(value);
@@ -45,7 +50,11 @@ void WriteKeySpecification(ReplyWriter& reply, const Command& command, int begin
   reply.WriteBulkString("flags");
   WriteBitNames(reply, command.flags & CommandFlag::kWrite ? 0b1110 : 0b0101, kAccessNames);
   reply.WriteBulkString("begin_search");
-  WriteSearchStep(reply, "index", {{"index", begin_index}});
+  if (const KeywordKeys* keys = command.keys.after_keyword) {
+    WriteSearchStep(reply, "keyword", {{"startfrom", begin_index}}, keys->keyword);
+  } else {
+    WriteSearchStep(reply, "index", {{"index", begin_index}});
+  }
   reply.WriteBulkString("find_keys");
   WriteSearchStep(reply, type, parameters);
 }
@@ -57,17 +66,24 @@ void WriteDescription(ReplyWriter& reply, const Command& command,
   const KeyPositions& keys = command.keys;
   const bool has_range = keys.first != 0;
   const bool has_count = keys.count_index != 0;
+  const bool has_keyword = keys.after_keyword != nullptr;
   reply.WriteArrayHeader(10);
   reply.WriteBulkString(command.name);
   reply.WriteInteger(command.arity);
-  WriteBitNames(reply, (command.flags & ~CommandTrait::kAll) | (has_count ? kMovableKeysFlag : 0),
-                kFlagNames);
+  WriteBitNames(
+      reply,
+      (command.flags & ~CommandTrait::kAll) | (has_count || has_keyword ? kMovableKeysFlag : 0),
+      kFlagNames);
   reply.WriteInteger(keys.first);
   reply.WriteInteger(keys.last);
   reply.WriteInteger(has_range ? keys.step : 0);
   WriteBitNames(reply, command.categories, kCategoryNames);
   reply.WriteSetHeader(0);  // Tips.
-  reply.WriteSetHeader(int{has_range} + int{has_count});
+  reply.WriteSetHeader(int{has_range} + int{has_count} + int{has_keyword});
+  if (has_keyword) {
+    WriteKeySpecification(reply, command, keys.after_keyword->search_index, "range",
+                          {{"lastkey", -1}, {"keystep", 1}, {"limit", 2}});
+  }
   if (has_range) {
     const int last_key = keys.last < 0 ? keys.last : keys.last - keys.first;
     WriteKeySpecification(reply, command, keys.first, "range",

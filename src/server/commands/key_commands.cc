@@ -48,7 +48,7 @@ Task<Status> HandleRename(CommandContext& context, bool replaces) {
   const Key& source = context.keys[0];
   const Key& destination = context.keys[1];
   const std::optional<KeyInfo> info = transaction.Find(source);
-  if (!info) co_return MakeUserError("ERR no such key");
+  if (!info) co_return MakeUserError(kNoSuchKeyError);
   const bool is_renamed =
       source.name != destination.name && (replaces || !transaction.Find(destination));
   if (is_renamed && info->collection.value != 0) {
@@ -121,6 +121,8 @@ Task<Status> HandleObjectEncoding(CommandContext& context) {
     CO_ASSIGN_OR_RETURN(const auto value, co_await ReadValue(context.transaction, context.keys[0]));
     encoding = value.size() <= kMaxEmbeddedStringBytes ? "embstr" : "raw";
     if (ParseInteger(value)) encoding = "int";
+  } else if (info && info->type == ValueType::kStream) {
+    encoding = "stream";
   } else if (info && info->collection.value == 0) {
     encoding = "listpack";
   } else if (info) {
@@ -206,8 +208,6 @@ Task<Status> HandleMemoryUsage(CommandContext& context) {
   context.reply.WriteInteger(sizeof(KeyEntry) + key.name.size() + value_bytes);
   co_return {};
 }
-
-constexpr KeyPositions kSubcommandKey{2, 2};
 
 constexpr Command kCommands[] = {
     {"del", -2, kSlowWrite | CommandTrait::kIndependentKeys, kAllKeys, 0, HandleDelete},

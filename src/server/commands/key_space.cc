@@ -40,6 +40,31 @@ ReadyOrTask<Status> KeySpaceView::ScanRanks(RankRange range, Direction direction
   return ScanRanksInSteps(transaction_, space_, range, direction, std::move(hints), visit);
 }
 
+Task<Result<KeySelection>> KeySpaceView::Select(range::KeyInterval keys) const {
+  KeySelection selection;
+  if (keys.empty()) co_return selection;
+  if (!keys.begin.empty()) {
+    CO_ASSIGN_OR_RETURN(selection.ranks.begin, co_await CountBelow(keys.begin));
+    selection.begin_key = std::move(keys.begin);
+  }
+  CO_ASSIGN_OR_RETURN(selection.ranks.end, keys.end ? co_await CountBelow(*keys.end) : CountKeys());
+  selection.end_key = std::move(keys.end);
+  // The ranks of an aborted transaction need not be in order.
+  CO_RETURN_IF_ERROR(transaction_.CheckCanCommit());
+  co_return selection;
+}
+
+ReadyOrTask<Status> KeySpaceView::ScanSelection(KeySelection selection, Direction direction,
+                                                uint64_t max_count, Visitor visit) const {
+  const bool is_ascending = direction == Direction::kAscending;
+  std::optional<range::RankedKey> start;
+  if (std::optional<std::string>& key = is_ascending ? selection.begin_key : selection.end_key) {
+    start = {*std::move(key), is_ascending ? selection.ranks.begin : selection.ranks.end};
+  }
+  return ScanRanks(selection.ranks.Slice(direction, 0, max_count), direction, visit,
+                   std::move(start));
+}
+
 Task<Status> KeySpaceView::ReadBatch(RankRange& range, MemberList& batch) const {
   const auto add_entry = [&](std::string_view key, std::string_view value) {
     return batch.Add({.name = key, .value = value}) && batch.size_bytes() < kMemberBatchBytes;
@@ -50,11 +75,15 @@ Task<Status> KeySpaceView::ReadBatch(RankRange& range, MemberList& batch) const 
 }
 
 void KeySpaceView::Insert(std::string_view key, std::string_view value) {
-  transaction_.WriteEntry(space_.collection.id, space_.space_id, key, /*existed=*/false, value);
+  Write(key, /*exists=*/false, value);
 }
 
 void KeySpaceView::Update(std::string_view key, std::string_view value) {
-  transaction_.WriteEntry(space_.collection.id, space_.space_id, key, /*existed=*/true, value);
+  Write(key, /*exists=*/true, value);
+}
+
+void KeySpaceView::Write(std::string_view key, bool exists, std::string_view value) {
+  transaction_.WriteEntry(space_.collection.id, space_.space_id, key, exists, value);
 }
 
 void KeySpaceView::Remove(std::string_view key) {

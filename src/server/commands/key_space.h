@@ -10,6 +10,7 @@
 #include "server/commands/command.h"
 #include "server/commands/rank_range.h"
 #include "server/commands/ready_or_task.h"
+#include "storage/range/key_interval.h"
 
 namespace pinkv {
 
@@ -18,6 +19,14 @@ class MemberList;
 inline bool HasOpaqueKeySpaces(ValueType type) {
   return GetTypeDescriptor(type).UsesKeySpace(kFirstOpaqueKeySpace);
 }
+
+// Adjacent keys of one key space. It is valid until the next write to that space.
+struct KeySelection {
+  RankRange ranks;
+  // If known: any keys that have ranks.begin and ranks.end keys below them.
+  std::optional<std::string> begin_key{};
+  std::optional<std::string> end_key{};
+};
 
 // One key space of a collection within one transaction. Its queries see the transaction's writes.
 // Keys are not empty, and values are empty unless HasValues(space).
@@ -39,14 +48,20 @@ class KeySpaceView {
   // with its CountBelow; at the scan's first rank it saves a seek.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit,
                                 std::optional<range::RankedKey> start = {}) const;
+  // An end of `keys` that is unbounded costs no query.
+  Task<Result<KeySelection>> Select(range::KeyInterval keys) const;
+  // Visits the first `max_count` selected keys in `direction`.
+  ReadyOrTask<Status> ScanSelection(KeySelection selection, Direction direction, uint64_t max_count,
+                                    Visitor visit) const;
   // Adds a bounded number of the lowest entries of a nonempty `range` to the empty `batch`, with
   // their keys as names, and drops their ranks from `range`.
   Task<Status> ReadBatch(RankRange& range, MemberList& batch) const;
 
-  // Insert requires that `key` is absent, and the other two that it is present.
+  // Insert requires that `key` is absent, and Update and Remove that it is present.
   void Insert(std::string_view key, std::string_view value = {});
   void Update(std::string_view key, std::string_view value);
   void Remove(std::string_view key);
+  void Write(std::string_view key, bool exists, std::string_view value);
   // Usually by one range tombstone, which takes constant time and log space.
   Task<Status> RemoveRanks(CommandContext& context, RankRange range);
 

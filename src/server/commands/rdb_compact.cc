@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <limits>
+#include <utility>
 
 namespace pinkv {
 namespace {
@@ -136,6 +137,57 @@ std::string_view CompactReader::ReadInteger(size_t byte_count, std::string& stor
   std::array<char, sizeof(int64_t)> bytes{};
   std::ranges::copy(reader_.ReadBytes(byte_count), bytes.end() - byte_count);
   return FormatInteger(std::bit_cast<int64_t>(bytes) >> 8 * (bytes.size() - byte_count), storage);
+}
+
+void ListpackWriter::AppendString(std::string_view text) {
+  const size_t offset = bytes_.size();
+  if (text.size() < 0x40) {
+    bytes_.push_back(static_cast<char>(0x80 | text.size()));
+  } else if (text.size() < 0x1000) {
+    AppendFixed(bytes_, std::byteswap(static_cast<uint16_t>(0xe000 | text.size())));
+  } else {
+    bytes_.push_back('\xf0');
+    AppendFixed(bytes_, static_cast<uint32_t>(text.size()));
+  }
+  bytes_.append(text);
+  FinishElement(offset);
+}
+
+void ListpackWriter::AppendInteger(uint64_t value) {
+  const size_t offset = bytes_.size();
+  if (value < 0x80) {
+    bytes_.push_back(static_cast<char>(value));
+  } else if (std::in_range<int16_t>(static_cast<int64_t>(value))) {
+    bytes_.push_back('\xf1');
+    AppendFixed(bytes_, static_cast<uint16_t>(value));
+  } else {
+    bytes_.push_back('\xf4');
+    AppendFixed(bytes_, value);
+  }
+  FinishElement(offset);
+}
+
+void ListpackWriter::FinishElement(size_t offset) {
+  const size_t size = bytes_.size() - offset;
+  int shift = static_cast<int>(std::bit_width(size) - 1) / 7 * 7;
+  bytes_.push_back(static_cast<char>(size >> shift));
+  for (shift -= 7; shift >= 0; shift -= 7)
+    bytes_.push_back(static_cast<char>(size >> shift | 0x80));
+  ++element_count_;
+}
+
+void ListpackWriter::Clear() {
+  bytes_.clear();
+  element_count_ = 0;
+}
+
+std::string ListpackWriter::EncodeHeader(const ListpackWriter& rest) const {
+  constexpr size_t kFramingBytes = sizeof(uint32_t) + sizeof(uint16_t) + 1;
+  std::string header;
+  AppendFixed(header, static_cast<uint32_t>(kFramingBytes + size_bytes() + rest.size_bytes()));
+  AppendFixed(header, static_cast<uint16_t>(
+                          std::min<uint64_t>(element_count_ + rest.element_count_, UINT16_MAX)));
+  return header + bytes_;
 }
 
 }  // namespace pinkv

@@ -39,4 +39,25 @@ class CompactReader {
   uint32_t integer_bytes_ = 0;               // Of an intset.
 };
 
+// Encodes adjacent elements of a listpack.
+class ListpackWriter {
+ public:
+  std::string_view bytes() const { return bytes_; }
+  size_t size_bytes() const { return bytes_.size(); }
+
+  void AppendString(std::string_view text);
+  // It is read as a signed integer with the same bits.
+  void AppendInteger(uint64_t value);
+  void Clear();
+  // The start of a listpack of these elements and those of `rest`. The bytes of `rest` and 0xff
+  // complete it.
+  std::string EncodeHeader(const ListpackWriter& rest) const;
+
+ private:
+  void FinishElement(size_t offset);
+
+  std::string bytes_;
+  uint64_t element_count_ = 0;
+};
+
 }  // namespace pinkv

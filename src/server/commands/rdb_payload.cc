@@ -7,8 +7,9 @@
 
 #include "server/commands/errors.h"
 #include "server/commands/rdb_compact.h"
+#include "server/commands/rdb_encoding.h"
+#include "server/commands/rdb_stream.h"
 #include "server/resp/numbers.h"
-#include "server/resp/request_parser.h"
 
 namespace pinkv {
 namespace {
@@ -16,89 +17,9 @@ namespace {
 // Redis 5 and every later Redis and Valkey accept it.
 constexpr uint16_t kWrittenVersion = 9;
 
-// The first byte of a length. Below kTwoByteLength it is the length.
-constexpr uint8_t kTwoByteLength = 0x40;
-constexpr uint8_t kFourByteLength = 0x80;
-constexpr uint8_t kEightByteLength = 0x81;
-// These replace the length of a string.
-constexpr uint8_t kInt8String = 0xc0;
-constexpr uint8_t kInt16String = 0xc1;
-constexpr uint8_t kInt32String = 0xc2;
-constexpr uint8_t kCompressedString = 0xc3;
-
 std::unexpected<Error> MakeUnsupportedError(std::string_view encoding_name) {
   return MakeUserError(
       fmt::format("ERR DUMP payload has the unsupported encoding '{}'", encoding_name));
-}
-
-void WriteFixed(ReplyWriter& reply, auto value) {
-  reply.WriteEncoded({reinterpret_cast<const char*>(&value), sizeof(value)});
-}
-
-void WriteLength(ReplyWriter& reply, uint64_t length) {
-  if (length < kTwoByteLength) return WriteFixed(reply, static_cast<uint8_t>(length));
-  if (length < kTwoByteLength << 8) {
-    return WriteFixed(reply, std::byteswap(static_cast<uint16_t>(kTwoByteLength << 8 | length)));
-  }
-  // A payload with 2^32 members exceeds the size limit long before its end.
-  WriteFixed(reply, kFourByteLength);
-  WriteFixed(reply, std::byteswap(static_cast<uint32_t>(length)));
-}
-
-void WriteString(ReplyWriter& reply, std::string_view bytes) {
-  WriteLength(reply, bytes.size());
-  reply.WriteEncoded(bytes);
-}
-
-// Invalid input clears reader.ok().
-uint64_t ReadLength(ByteReader& reader) {
-  const auto first = reader.ReadFixed<uint8_t>();
-  if (first < kTwoByteLength) return first;
-  if (first < kFourByteLength) return (first - kTwoByteLength) << 8 | reader.ReadFixed<uint8_t>();
-  if (first == kFourByteLength) return std::byteswap(reader.ReadFixed<uint32_t>());
-  if (first == kEightByteLength) return std::byteswap(reader.ReadFixed<uint64_t>());
-  reader.MarkInvalid();
-  return 0;
-}
-
-Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& storage,
-                                              PayloadReader& owner) {
-  reader.ReadBytes(1);
-  const uint64_t compressed_size = ReadLength(reader);
-  const uint64_t size = ReadLength(reader);
-  if (size > kMaxBulkBytes) {
-    return MakeUserError(fmt::format(
-        "ERR DUMP payload has a compressed string of {} bytes, which exceeds the limit of {}", size,
-        kMaxBulkBytes));
-  }
-  if (size > storage.capacity()) {
-    RETURN_IF_ERROR(owner.ReserveGrowth(size - storage.capacity()));
-    // A string that grows would double its capacity.
-    std::string().swap(storage);
-  }
-  if (!DecompressLzf(reader.ReadBytes(compressed_size), size, storage)) reader.MarkInvalid();
-  return storage;
-}
-
-// The result points into the input, or into `storage` of `owner` if it had to be decoded.
-Result<std::string_view> ReadString(ByteReader& reader, std::string& storage,
-                                    PayloadReader& owner) {
-  const auto read_integer = [&]<typename Integer>(Integer) -> std::string_view {
-    reader.ReadBytes(1);
-    return storage = fmt::to_string(int64_t{reader.ReadFixed<Integer>()});
-  };
-  switch (ByteReader(reader).ReadFixed<uint8_t>()) {
-    case kInt8String:
-      return read_integer(int8_t{});
-    case kInt16String:
-      return read_integer(int16_t{});
-    case kInt32String:
-      return read_integer(int32_t{});
-    case kCompressedString:
-      return ReadCompressedString(reader, storage, owner);
-    default:
-      return reader.ReadBytes(ReadLength(reader));
-  }
 }
 
 // A string, or a member count followed by each member's strings and binary score.
@@ -107,7 +28,7 @@ class PlainReader final : public PayloadReader {
   PlainReader(ValueType type, std::string_view body)
       : type_(type),
         reader_(body),
-        remaining_count_(type == ValueType::kString ? 1 : ReadLength(reader_)) {}
+        remaining_count_(type == ValueType::kString ? 1 : ReadRdbLength(reader_)) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (remaining_count_ == 0) {
@@ -117,10 +38,10 @@ class PlainReader final : public PayloadReader {
     --remaining_count_;
     CollectionMember member;
     if (type_ != ValueType::kString) {
-      ASSIGN_OR_RETURN(member.name, ReadString(reader_, decoded_name_, *this));
+      ASSIGN_OR_RETURN(member.name, ReadRdbString(reader_, decoded_name_, *this));
     }
     if (type_ == ValueType::kString || type_ == ValueType::kHash) {
-      ASSIGN_OR_RETURN(member.value, ReadString(reader_, decoded_value_, *this));
+      ASSIGN_OR_RETURN(member.value, ReadRdbString(reader_, decoded_value_, *this));
     }
     if (type_ == ValueType::kSortedSet) member.score = reader_.ReadFixed<double>();
     if (!reader_.ok()) return MakeUserError(kBadPayloadError);
@@ -147,7 +68,7 @@ class SequenceReader final : public PayloadReader {
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (!elements_) {
-      ASSIGN_OR_RETURN(const std::string_view bytes, ReadString(body_, decompressed_, *this));
+      ASSIGN_OR_RETURN(const std::string_view bytes, ReadRdbString(body_, decompressed_, *this));
       if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
       elements_.emplace(Encoding, bytes);
     }
@@ -177,7 +98,8 @@ std::unique_ptr<PayloadReader> CreateSequenceReader(ValueType type, std::string_
   return std::make_unique<SequenceReader<Encoding>>(type, body);
 }
 
-// RESTORE refuses those without a reader. Redis 6 and later do not write 3 and 9.
+// RESTORE refuses those without a reader, apart from streams. Redis 6 and later do not write 3
+// and 9.
 struct RdbEncoding {
   uint8_t id;
   std::string_view name;
@@ -200,17 +122,19 @@ constexpr RdbEncoding kEncodings[] = {
     {12, "zset ziplist", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kZiplist>},
     {13, "hash ziplist", ValueType::kHash, CreateSequenceReader<CompactEncoding::kZiplist>},
     {14, "list quicklist"},
-    {15, "stream"},
+    {RdbStreamType::kBasic, "stream", ValueType::kStream},
     {16, "hash listpack", ValueType::kHash, CreateSequenceReader<CompactEncoding::kListpack>},
     {17, "zset listpack", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kListpack>},
     {18, "list quicklist"},
-    {19, "stream"},
+    {RdbStreamType::kWithCounters, "stream", ValueType::kStream},
     {20, "set listpack", ValueType::kSet, CreateSequenceReader<CompactEncoding::kListpack>},
-    {21, "stream"},
+    {RdbStreamType::kWithActiveTimes, "stream", ValueType::kStream},
     {22, "hash with field TTLs"},
     {23, "hash listpack with field TTLs"},
     {24, "hash with field TTLs"},
     {25, "hash listpack with field TTLs"},
+    {RdbStreamType::kWithProducers, "stream", ValueType::kStream},
+    {RdbStreamType::kWithReleasedEntries, "stream", ValueType::kStream},
 };
 
 // Element [n][value] is the checksum of the byte `value`, followed by n zero bytes.
@@ -256,17 +180,19 @@ void WriteRdbHeader(ReplyWriter& reply, ValueType type, uint64_t length) {
   const RdbEncoding* encoding = std::ranges::find_if(kEncodings, [&](const RdbEncoding& other) {
     return other.type == type && other.create_reader == CreatePlainReader;
   });
-  WriteFixed(reply, encoding->id);
-  WriteLength(reply, length);
+  WriteRdbFixed(reply, encoding->id);
+  WriteRdbLength(reply, length);
 }
 
 void WriteRdbMember(ReplyWriter& reply, ValueType type, const CollectionMember& member) {
-  WriteString(reply, member.name);
-  if (type == ValueType::kHash) WriteString(reply, member.value);
-  if (type == ValueType::kSortedSet) WriteFixed(reply, member.score);
+  WriteRdbString(reply, member.name);
+  if (type == ValueType::kHash) WriteRdbString(reply, member.value);
+  if (type == ValueType::kSortedSet) WriteRdbFixed(reply, member.score);
 }
 
-void WriteRdbVersion(ReplyWriter& reply) { WriteFixed(reply, kWrittenVersion); }
+void WriteRdbVersion(ReplyWriter& reply, ValueType type) {
+  WriteRdbFixed(reply, type == ValueType::kStream ? kRdbStreamVersion : kWrittenVersion);
+}
 
 Result<DumpPayload> ParseRdbPayload(std::string_view content) {
   if (content.size() < sizeof(kWrittenVersion)) return MakeUserError(kPayloadChecksumError);
@@ -276,8 +202,11 @@ Result<DumpPayload> ParseRdbPayload(std::string_view content) {
   const auto id = static_cast<uint8_t>(content.front());
   const RdbEncoding* encoding = std::ranges::find(kEncodings, id, &RdbEncoding::id);
   if (encoding == std::end(kEncodings)) return MakeUnsupportedError(fmt::format("RDB type {}", id));
-  if (encoding->create_reader == nullptr) return MakeUnsupportedError(encoding->name);
-  return DumpPayload{encoding->type, content.substr(1), encoding->create_reader};
+  if (encoding->create_reader == nullptr && encoding->type != ValueType::kStream) {
+    return MakeUnsupportedError(encoding->name);
+  }
+  return DumpPayload{encoding->type, content.substr(1), encoding->create_reader,
+                     /*allows_duplicates=*/false, id};
 }
 
 }  // namespace pinkv

@@ -18,7 +18,7 @@ inline constexpr size_t kRdbChecksumBytes = sizeof(uint64_t);
 // the size of a string, whose bytes the caller appends, or the number of members.
 void WriteRdbHeader(ReplyWriter& reply, ValueType type, uint64_t length);
 void WriteRdbMember(ReplyWriter& reply, ValueType type, const CollectionMember& member);
-void WriteRdbVersion(ReplyWriter& reply);
+void WriteRdbVersion(ReplyWriter& reply, ValueType type);
 
 // `content` is a payload without its checksum, which the caller has verified. A failure is a user
 // error, which names an unsupported type or encoding.

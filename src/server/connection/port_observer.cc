@@ -151,6 +151,8 @@ Task<Status> PortObserver::ExecuteWrite(uint64_t client_id, const Command& comma
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   ObjectSet written_objects;
+  std::vector<size_t> side_effect_keys;
+  context.side_effect_keys = &side_effect_keys;
   const size_t reply_offset = context.reply.size();
   transaction.RecordWritesIn(&written_objects);
   const absl::Cleanup stop_recording = [&] { transaction.RecordWritesIn(nullptr); };

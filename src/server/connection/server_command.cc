@@ -108,6 +108,9 @@ ServerCommandTable::ServerCommandTable() {
         "slowlog|help"}) {
     AddServerCommand({name, 2, kAnyRoleFlags, 0, HandleHelp});
   }
+  for (const std::string_view name : {"xgroup|help", "xinfo|help"}) {
+    AddServerCommand({name, 2, kAnyRoleFlags, AclCategory::kStream, HandleHelp});
+  }
 }
 
 Task<Status> ServerCommandTable::Execute(ServerRequest& request) const {

@@ -71,9 +71,7 @@ Result<SlotQuery> ParseSlotQuery(Arguments arguments) {
   if (IsKeyword(arguments[2], "slotsrange") && arguments.size() == 5) {
     return ParseSlotRange(arguments.subspan(3));
   }
-  return MakeUserError(
-      fmt::format("ERR unknown subcommand or wrong number of arguments for '{}'. Try CLUSTER HELP.",
-                  arguments[1]));
+  return MakeSubcommandSyntaxError("CLUSTER", arguments[1]);
 }
 
 Task<Status> HandleSlotStatistics(ServerRequest& request) {

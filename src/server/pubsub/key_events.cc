@@ -26,7 +26,7 @@ enum class Form : uint8_t {
   kRename,
   kMoveMember,
   kMoveElement,
-  kSilent,  // The handler names any event.
+  kSilent,  // Only the event of a side effect.
 };
 
 struct Rule {
@@ -34,6 +34,7 @@ struct Rule {
   char event_class;
   std::string_view event;  // If empty, FindEventName decides.
   Form form;
+  std::string_view side_effect_event{};  // See CommandContext::side_effect_keys.
 };
 
 using enum Form;
@@ -92,7 +93,7 @@ constexpr Rule kRules[] = {
     {"lrem", 'l', "lrem", kUpdate},
     {"ltrim", 'l', "ltrim", kTouch},
     {"lmove blmove rpoplpush brpoplpush", 'l', "", kMoveElement},
-    {"xadd", 't', "xadd", kUpdate},
+    {"xadd", 't', "xadd", kUpdate, "xtrim"},
     {"xtrim", 't', "xtrim", kUpdate},
     {"xdel", 't', "xdel", kUpdate},
     {"xsetid", 't', "xsetid", kTouch},
@@ -101,7 +102,7 @@ constexpr Rule kRules[] = {
     {"xgroup|destroy", 't', "xgroup-destroy", kUpdate},
     {"xgroup|createconsumer", 't', "xgroup-createconsumer", kUpdate},
     {"xgroup|delconsumer", 't', "xgroup-delconsumer", kUpdate},
-    {"xack xclaim xautoclaim xreadgroup", 't', "", kSilent},
+    {"xack xclaim xautoclaim xreadgroup", 't', "", kSilent, "xgroup-createconsumer"},
 };
 
 const Rule* FindRule(const Command& command) {
@@ -242,6 +243,9 @@ Events DeriveKeyspaceEvents(const Command& command, const CommandContext& contex
       form == kExpire || form == kSet ? events.AddDeletion(index, "expired", 'x')
                                       : events.AddDeletion(index);
     }
+  }
+  for (const size_t index : *context.side_effect_keys) {
+    events.AddEvent(index, rule->side_effect_event);
   }
   return events.TakeEvents();
 }

@@ -47,6 +47,8 @@ constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>({{"GET", false},
                                                             {"GET", false},
                                                             {"GETRANGE", false},
                                                             {"STRLEN", false},
+                                                            {"stream read", false},
+                                                            {"stream write", true},
                                                             {"COPY", true},
                                                             {"RENAME", true},
                                                             {"FLUSHALL", true}});
@@ -192,6 +194,9 @@ std::vector<std::string> KeyCommand::FormatArguments(const std::string& key) con
   if (opcode == Opcode::kCopyAndRename || opcode == Opcode::kRenameTwice) {
     return {"EVAL", kMoveBackScript, "1", key, name};
   }
+  if (opcode == Opcode::kStreamRead || opcode == Opcode::kStreamWrite) {
+    return FormatStreamCommand(key, arguments);
+  }
   std::vector<std::string> request = {name, key};
   std::ranges::transform(arguments, std::back_inserter(request), FormatWord);
   if (opcode == Opcode::kSet && arguments.size() == 2) request.insert(request.end() - 1, "PXAT");
@@ -221,7 +226,7 @@ std::string KeyCommand::ToString() const {
 
 Words KeyModel::Execute(const KeyCommand& command) {
   const Words& arguments = command.arguments;
-  const bool exists = value != kNullWord || !members.empty();
+  const bool exists = value != kNullWord || !members.empty() || stream.exists;
   switch (command.opcode) {
     case Opcode::kGet:
       return {value};
@@ -251,6 +256,9 @@ Words KeyModel::Execute(const KeyCommand& command) {
     case Opcode::kGetRange:
     case Opcode::kStrLen:
       return ExecuteTokenArrayCommand(members, command.opcode, arguments);
+    case Opcode::kStreamRead:
+    case Opcode::kStreamWrite:
+      return stream.Execute(arguments);
     case Opcode::kCopyAndRename:
     case Opcode::kRenameTwice:
       return {exists};
@@ -265,6 +273,8 @@ Words KeyModel::Execute(const KeyCommand& command) {
 }
 
 std::string KeyModel::ToString() const {
+  if (stream.exists)
+    return fmt::format("stream {} with expiry {}", DescribeWords(stream.ReadAll()), expiry);
   return fmt::format("{} with expiry {}",
                      DescribeWords(members.empty() ? Words{value} : Flatten(members)), expiry);
 }

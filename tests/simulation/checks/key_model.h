@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "simulation/checks/stream_model.h"
 #include "simulation/checks/words.h"
 
 namespace pinkv {
@@ -44,6 +45,8 @@ enum class Opcode {
   kGetTokens,
   kGetRange,  // The first byte of an element, and the last byte of that or a later one.
   kStrLen,
+  kStreamRead,  // For both, a StreamOpcode and its arguments.
+  kStreamWrite,
   kCopyAndRename,  // A script that replaces the key with a copy of itself.
   kRenameTwice,    // A script that renames the key and renames it back.
   kFlushAll,       // Has no key.
@@ -66,6 +69,7 @@ struct KeyModel {
   // Sorted pairs of member and value or score, or of byte offset and token.
   std::vector<std::pair<Word, Word>> members;
   UnixMillis expiry = 0;
+  StreamModel stream{};
 
   auto operator<=>(const KeyModel&) const = default;
 

@@ -33,7 +33,8 @@ std::optional<Word> ParseWord(ReplyView reply) {
   if (reply.type() == ReplyType::kSimpleString && reply.text() == "OK") return kOkWord;
   const std::optional<Word> token = ParseTokenHeader(reply.text());
   if (token && reply.text().substr(kTokenHeaderBytes) == GetPadding(*token)) return token;
-  return ParseInteger(reply.text(), 10);
+  // The IDs of streams are "0-N".
+  return ParseInteger(reply.text().substr(reply.text().starts_with("0-") ? 2 : 0), 10);
 }
 
 Status AppendWords(ReplyView reply, Words& words) {

@@ -31,7 +31,8 @@ std::optional<Word> ParseTokenHeader(std::string_view text);
 
 // The text of a token or a plain integer.
 std::string FormatWord(Word word);
-// Flattens `reply`. Fails if it contains an error or a string that FormatWord cannot produce.
+// Flattens `reply`. Fails if it contains an error, or a string that is neither a result of
+// FormatWord nor a stream ID.
 Result<Words> ParseWords(ReplyView reply);
 // For a string of tokens and zero bytes: the offset and the word of each token, then its length.
 Result<Words> ParseTokenSequence(std::string_view text);

@@ -9,9 +9,19 @@ Word GetElementBytes(const KeyShape& shape) {
   return Word{kTokenHeaderBytes} + shape.member_padding_bytes;
 }
 
+// A key is deleted after about 30 writes, so few entries have a higher ID.
+constexpr Word kMaxDrawnStreamId = 20;
+
+KeyCommand MakeStreamCommand(Opcode opcode, StreamOpcode stream_opcode, Words arguments = {}) {
+  arguments.insert(arguments.begin(), std::to_underlying(stream_opcode));
+  return {opcode, std::move(arguments)};
+}
+
 }  // namespace
 
 KeyCommand MakeFullRead(KeyKind kind) {
+  if (kind == KeyKind::kStream)
+    return MakeStreamCommand(Opcode::kStreamRead, StreamOpcode::kReadAll);
   if (kind == KeyKind::kSet) return {.opcode = Opcode::kSMembers};
   if (kind == KeyKind::kTokenArray) return {.opcode = Opcode::kGetTokens};
   if (kind == KeyKind::kSortedSet) return {Opcode::kZRange, {0, INT32_MAX}};
@@ -37,6 +47,7 @@ KeyCommand CommandGenerator::DrawRead(const KeyShape& shape) {
   if (shape.kind == KeyKind::kString || shape.kind == KeyKind::kCounter || random_.DrawBool(0.1)) {
     return MakeFullRead(shape.kind);
   }
+  if (shape.kind == KeyKind::kStream) return DrawStreamRead();
   if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayRead(shape);
   if (shape.kind == KeyKind::kSet) {
     if (random_.DrawBool(0.3)) return {.opcode = Opcode::kSCard};
@@ -62,6 +73,7 @@ KeyCommand CommandGenerator::DrawWrite(const KeyShape& shape, UnixMillis now) {
   }
   if (random_.DrawBool(0.03))
     return {.opcode = random_.DrawOneOf({Opcode::kCopyAndRename, Opcode::kRenameTwice})};
+  if (shape.kind == KeyKind::kStream) return DrawStreamWrite(shape);
   if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayWrite(shape);
   if (shape.kind == KeyKind::kSet)
     return {random_.DrawBool(0.3) ? Opcode::kSRem : Opcode::kSAdd, DrawMembers(shape)};
@@ -104,6 +116,33 @@ KeyCommand CommandGenerator::DrawTokenArrayWrite(const KeyShape& shape) {
   if (random_.DrawBool(0.5))
     return {random_.DrawBool(0.05) ? Opcode::kSetTokens : Opcode::kAppend, {token}};
   return {Opcode::kSetRange, {DrawInteger(0, shape.member_count) * GetElementBytes(shape), token}};
+}
+
+KeyCommand CommandGenerator::DrawStreamRead() {
+  using enum StreamOpcode;
+  if (random_.DrawBool(0.5))
+    return MakeStreamCommand(Opcode::kStreamRead, random_.DrawOneOf({kLength, kReadAll}));
+  return MakeStreamCommand(Opcode::kStreamRead, random_.DrawOneOf({kRange, kReverseRange}),
+                           {DrawInteger(0, kMaxDrawnStreamId), DrawInteger(1, 5)});
+}
+
+KeyCommand CommandGenerator::DrawStreamWrite(const KeyShape& shape) {
+  using enum StreamOpcode;
+  const StreamOpcode opcode =
+      random_.DrawBool(0.5)
+          ? kAdd
+          : random_.DrawOneOf({kTrim, kDelete, kReadGroup, kReadGroup, kAcknowledge, kAutoClaim});
+  Words arguments;
+  if (opcode == kAdd) {
+    arguments = {random_.DrawBool(0.8) ? shape.member_count : DrawInteger(0, 8),
+                 DrawValue(shape.member_padding_bytes)};
+  } else if (opcode == kReadGroup || opcode == kAutoClaim) {
+    arguments = {DrawInteger(1, 3), DrawInteger(1, 4)};
+  } else {
+    arguments.resize(opcode == kTrim ? 1 : random_.DrawBetween(1, 4));
+    for (Word& id : arguments) id = DrawInteger(1, kMaxDrawnStreamId / 2);
+  }
+  return MakeStreamCommand(Opcode::kStreamWrite, opcode, std::move(arguments));
 }
 
 Word CommandGenerator::DrawInteger(Word min, Word max) {

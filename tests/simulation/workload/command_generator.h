@@ -6,7 +6,7 @@
 
 namespace pinkv {
 
-enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kTokenArray };
+enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kTokenArray, kStream };
 
 struct KeyShape {
   KeyKind kind = KeyKind::kString;
@@ -39,6 +39,8 @@ class CommandGenerator {
   KeyCommand DrawCollectionWrite(const KeyShape& shape);
   KeyCommand DrawTokenArrayRead(const KeyShape& shape);
   KeyCommand DrawTokenArrayWrite(const KeyShape& shape);
+  KeyCommand DrawStreamRead();
+  KeyCommand DrawStreamWrite(const KeyShape& shape);
 
   SeededRandom& random_;
   uint32_t last_serial_ = 0xffff;  // Members have lower serials.

@@ -251,7 +251,7 @@ ClientRequest KeyWorkload::DrawRequest(const HashTag& tag, bool is_read_only,
   }
   request.is_script = random_.DrawBool(options_.script_probability) &&
                       std::ranges::none_of(request.commands, [](const auto& command) {
-                        return command[0] == "EVAL";
+                        return command[0].starts_with("EVAL");
                       });
   return request;
 }
