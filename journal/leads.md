@@ -97,7 +97,7 @@ From a review by a model. See `review-of-archive.md`.
 | Lead | Verdict |
 | --- | --- |
 | After all disks and etcd are rolled back, the archive stalls for good with `log address N is not a batch boundary` | Shown on real processes. It raises `archive_lagging`, and the checksum chain keeps the histories apart. The manual says to use a new URL. The error could name that cause. |
-| A clone of a cluster continues the original's archive if its epoch is later | By reading. Documented. A random id per start of a history, in the cursor and the header, would refuse it. |
+| A clone of a cluster continues the original's archive if its epoch is later | True: [bug 363](bug-363-clone-continues-archive.md) |
 | `archive status` and `archive_restorable` do not notice an object that someone has deleted from the middle of a log, or a damaged file | By design: only `--verify-only` reads them. Retention could compare each new directory's listing with its numbers. |
 | A shard is removed while all clocks are far ahead. Its last span keeps the future time, so `restore --slots` of only its slots defaults to that old state, and retention keeps the objects since then. | By reading. Not reproduced. |
 | `remove-shard` waits for the archive only if the *primary* still has the unarchived log | By reading. The result is a gap until the target's next snapshot. |

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import secrets
+import shutil
 import threading
 import time
 from datetime import UTC, datetime
@@ -168,3 +169,29 @@ def test_encrypted_backup_is_incremental_and_needs_its_key(start_cluster, tmp_pa
     with target.create_client() as client:
         assert client.execute_command("GET", "key:1") == make_value(1)
     wait_until(lambda: not list(target.directory.rglob("*restore*")), "the scratch files are gone")
+
+
+def test_clone_does_not_continue_the_archive(build, start_cluster, tmp_path):
+    location = ("--url", f"file://{tmp_path}/archive")
+    cluster = start_cluster(shard_count=1)
+    cluster.run_admin_command("archive", "start", "--wait", *location)
+    cluster.stop_cluster()
+    shutil.copytree(cluster.directory, tmp_path / "clone")
+    cluster.start_cluster()
+    cluster.create_client().execute_command("SET", "owner", "original")
+    write_time = time.time()
+    wait_until(lambda: get_restorable_end(build, *location) > write_time + 3, "it is archived")
+    cluster.stop_cluster()
+
+    shutil.rmtree(cluster.directory)
+    shutil.copytree(tmp_path / "clone", cluster.directory)
+    cluster.start_cluster()
+    for _ in range(6):
+        cluster.wait_until_healthy()
+        cluster.run_admin_command("failover", "--shard", 0, "--wait")
+    cluster.create_client().execute_command("SET", "owner", "clone")
+    wait_until(lambda: "is a clone" in json.dumps(cluster.get_status()), "it is reported", 60)
+
+    target = start_cluster(shard_count=1)
+    target.run_admin_command("restore", *location)
+    assert target.create_client().execute_command("GET", "owner") == b"original"

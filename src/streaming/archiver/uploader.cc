@@ -100,7 +100,10 @@ Task<Status> Uploader::ResumeLog() {
     CO_ASSIGN_OR_RETURN(auto newest,
                         co_await FindReadableLogHeader(*archive_, shard, sequence, 1, errors));
     header = std::move(newest).value_or(LogHeader{});
-    origin = errors.empty() ? co_await WaitForOrigin(header.end().position) : SpanOrigin::kGap;
+    origin = SpanOrigin::kGap;
+    if (errors.empty()) {
+      CO_ASSIGN_OR_RETURN(origin, co_await WaitForOrigin(header.end().position));
+    }
   }
   if (origin == SpanOrigin::kContinued) {
     RecordArchivedEnd(header);
@@ -139,14 +142,20 @@ Task<Epoch> Uploader::WaitForRecoveryEpoch() {
   }
 }
 
-Task<SpanOrigin> Uploader::WaitForOrigin(LogPosition end) {
+Task<Result<SpanOrigin>> Uploader::WaitForOrigin(LogPosition end) {
   const absl::Cleanup forget_end = [this] { status_.missing_end.reset(); };
   for (;; co_await runtime_.Sleep(kReadInterval)) {
     // This copy lags, or belongs to a history that a recovery has abandoned.
     if (store_.applied() < end) continue;
     if (end.epoch < co_await WaitForRecoveryEpoch()) co_return SpanOrigin::kRecovered;
     const std::optional<bool> is_in_history = IsInHistory(store_.log().history(), end);
-    if (is_in_history == false) co_return SpanOrigin::kRecovered;
+    if (is_in_history == false) {
+      co_return MakeError(
+          ErrorCode::kConflict,
+          "{} has log that this shard never wrote, so the cluster is a clone or its "
+          "disks were rolled back; start the archive at another URL",
+          settings_.url);
+    }
     if (is_in_history && end.address >= store_.log().first_streamable_address()) {
       co_return SpanOrigin::kContinued;
     }

@@ -40,7 +40,7 @@ class Uploader {
   // The epoch of the last recovery in the applied log, which the primary's first cursor names.
   Task<Epoch> WaitForRecoveryEpoch();
   // Waits until the copy can tell how its log relates to the archive's `end`.
-  Task<SpanOrigin> WaitForOrigin(LogPosition end);
+  Task<Result<SpanOrigin>> WaitForOrigin(LogPosition end);
   // Where a span of `origin`, other than kContinued, begins.
   Task<ShardState> WaitForStartState(SpanOrigin origin);
   // Adds batches until the object is due. `body` is worth uploading after an error too.
