@@ -5,7 +5,7 @@ import re
 
 KEYS_BY_TYPE = {
     kind: [f"{{diff}}{kind}{index}" for index in range(3)]
-    for kind in ("string", "hash", "set", "zset", "stream")
+    for kind in ("string", "hash", "list", "set", "zset", "stream")
 }
 GENERAL_KEYS = [key for keys in KEYS_BY_TYPE.values() for key in keys]
 # Lexicographic ranges are defined only if all scores are equal, so this key has its own requests.
@@ -29,6 +29,7 @@ type|ttl|pttl|expiretime|pexpiretime|persist KEY
 rename|renamenx|copy STRING STRING
 rename|renamenx|copy HASH HASH
 copy SET SET [replace]
+rename|copy LIST LIST
 copy ZSET ZSET [replace]
 copy|rename STREAM STREAM
 get|getdel|strlen|incr|decr STRING
@@ -59,6 +60,18 @@ hmget|hdel HASH <NAME>
 hgetall|hkeys|hvals|hlen HASH
 hincrby HASH NAME INTEGER
 hincrbyfloat HASH NAME FLOAT
+lpush|rpush|lpushx|rpushx LIST <NAME>
+lpop|rpop LIST [COUNT|COUNT|RANK]
+lmpop 2 LIST LIST left|right [count COUNT]
+lmove LIST LIST left|right left|right
+rpoplpush LIST LIST
+llen LIST
+lindex LIST INTEGER|RANK
+lset LIST COUNT|RANK|-1000 NAME
+lrange|ltrim LIST INTEGER INTEGER|RANK|-1
+linsert LIST before|after NAME NAME
+lrem LIST INTEGER NAME
+lpos LIST NAME [rank INTEGER] [count COUNT] [maxlen COUNT|RANK]
 sadd SET <NAME>
 srem|smismember SET <NAME>
 sismember SET NAME
@@ -108,6 +121,11 @@ hgetdel HASH fields 2|COUNT NAME NAME
 hset HASH NAME VALUE|VALUE|LARGEVALUE
 zadd LEXKEY <3 NAME>
 zremrangebyrank ZSET|LEXKEY RANK RANK
+rpush|lpush LIST LARGEVALUE
+blpop|brpop LIST [LIST] TIMEOUT
+blmpop TIMEOUT 2 LIST LIST left|right|right|x [count COUNT]
+blmove LIST LIST left|right left|right|right|x TIMEOUT
+brpoplpush LIST LIST TIMEOUT
 bzpopmin|bzpopmax ZSET [ZSET] TIMEOUT
 bzmpop TIMEOUT 2 ZSET ZSET min|max|max|x [count COUNT]
 dump KEY
@@ -172,6 +190,7 @@ STREAM_TEMPLATES = [
 
 GROWTH_TEMPLATES = [
     ("hset HASH", "NAME VALUE"),
+    ("rpush LIST", "NAME"),
     ("sadd SET", "NAME"),
     ("zadd ZSET", "FLOAT NAME"),
     ("zadd LEXKEY", "3 NAME"),

@@ -9,7 +9,13 @@ UNORDERED_COMMANDS = {"hgetall", "hkeys", "hvals", "smembers", "sunion", "sinter
 # The two servers read their clocks at different instants.
 TIME_TOLERANCES = {"ttl": 60, "expiretime": 60, "pttl": 60_000, "pexpiretime": 60_000}
 MEMBER_LOOKUPS = {"hrandfield": "hget", "srandmember": "sismember", "zrandmember": "zscore"}
-CONTENT_REQUESTS = [["get"], ["hgetall"], ["smembers"], ["zrange", "0", "-1", "withscores"]]
+CONTENT_REQUESTS = [
+    ["get"],
+    ["hgetall"],
+    ["smembers"],
+    ["lrange", "0", "-1"],
+    ["zrange", "0", "-1", "withscores"],
+]
 STREAM_TREE_FIELDS = {"radix-tree-keys", "radix-tree-nodes"}
 STREAM_TIME_FIELDS = {"idle", "inactive", "seen-time", "active-time"}
 

@@ -56,6 +56,10 @@ def write_shop(connection, leaderboard_bytes):
     for _ in range(leaderboard_bytes // 1_000_000):
         members = ((repr(generator.random()), generator.randbytes(1000)) for _ in range(1000))
         commands.append(("ZADD", "leaderboard", *(part for member in members for part in member)))
+    commands += [
+        ("RPUSH", "queue", "job", "1", "job"),
+        ("RPUSH", "history", *(generator.randrange(100) for _ in range(25_500))),
+    ]
     commands.append(("PEXPIREAT", "leaderboard", DEADLINE))
     connection.execute_pipeline(commands)
     return {command[1]: command[0] for command in commands if command[0] != "PEXPIREAT"}
@@ -69,6 +73,8 @@ def read_shop(client, keys):
             return client.execute_command("GET", key)
         if keys[key] == "SADD":
             return set(client.execute_command("SMEMBERS", key))
+        if keys[key] == "RPUSH":
+            return client.execute_command("LRANGE", key, 0, -1)
         if keys[key] == "HSET":
             fields = client.execute_command("HGETALL", key)
             return dict(zip(fields[::2], fields[1::2], strict=True))
@@ -92,12 +98,9 @@ def test_shop_moves_in_and_out_with_equal_contents_and_deadlines(
         keys = write_shop(source, leaderboard_bytes=70_000_000)
         assert len(source.execute_command("DUMP", "leaderboard")) > PAYLOAD_LIMIT_BYTES
         expected = read_shop(source, keys)
-        source.execute_command("RPUSH", "queue", "job")
 
         result = copy_keys(standalone_valkey, cluster.get_seeds()[0])
-        assert (result.returncode, result.stdout) == (1, f"copied {len(keys)} keys; 1 failed\n")
-        assert "b'queue'" in result.stderr
-        assert "unsupported encoding 'list" in result.stderr
+        assert result.returncode == 0, result.stderr
         is_equal = read_shop(cluster.create_client(), keys) == expected
         assert is_equal
 

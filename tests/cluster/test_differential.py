@@ -29,7 +29,7 @@ pytestmark = pytest.mark.conda
 
 REQUESTS_PER_PHASE = 2500
 REQUESTS_PER_CONTENT_CHECK = 250
-RANGE_INDEX_ENCODINGS = {"hashtable", "skiplist"}
+RANGE_INDEX_ENCODINGS = {"hashtable", "quicklist", "skiplist"}
 
 
 def compare_requests(comparison, generator):
@@ -234,7 +234,9 @@ def test_restore_reads_the_payloads_of_valkey_and_names_unsupported_ones(
             (["sadd", "1", "-9223372036854775808"], None),
             (["sadd", "a", "-4096", "8000000"], None),
             (["zadd", "-inf", "a", "1e-320", "5", "1e300", "b", "12", "c"], None),
-            (["rpush", "1"], "list quicklist"),
+            (["rpush", "1", "", "-5000", "text" * 15], None),
+            (["rpush", *(f"job{index}" for index in range(5000)), long_text * 900, "7"], None),
+            (["hsetex", "ex", "100", "fields", "1", "a", "b"], "hash with field TTLs"),
         ]:
             valkey.execute_command("del", "dumped")
             valkey.execute_command(name, "dumped", *arguments)

@@ -64,7 +64,7 @@ def test_kill_stops_a_script_that_has_written(cluster):
         ("local t = {} t[1] = t return t", "stack limit"),
         ("local function f() return (('a'):gsub('.', f)) end f()", "stack overflow"),
         ("return redis.call('FLUSHALL')", "not allowed from script"),
-        ("return redis.call('rpush', 'a', 1)", "'rpush' is not supported: pinkv has no lists"),
+        ("return redis.call('fcall', 'a', 1)", "'fcall' is not supported: pinkv has no functions"),
         ("return redis.call('CONFIG', 'REWRITE')", r"'config\|REWRITE' is not supported"),
         ("return redis.call('MONITOR')", "pinkv has no command tracing"),
         ("return redis.call('nothing')", "unknown command 'nothing'"),

@@ -21,7 +21,7 @@ constexpr const char* kKeywords[] = {
     "count", "type", "weights", "aggregate", "min", "max", "sum", "replace", "absttl", "encoding",
     "info", "list", "getkeys", "docs", "slots", "shards", "nodes", "keyslot", "getkeysinslot",
     "countkeysinslot", "setname", "setinfo", "id", "set", "incrby", "overflow", "sat", "fail", "i64",
-    "u7", "bit", "and", "not"};
+    "u7", "bit", "and", "not", "left", "right", "before", "after", "rank", "maxlen"};
 constexpr const char* kOperands[] = {
     "", "a", "b", "*", "-", "+", "[a", "(b", "0", "1", "2", "3", "-1", "-2", "(1", "1.5", "-0",
     "inf", "-inf", "nan", "1e308", "3300", "16384", "9223372036854775807", "-9223372036854775808"};
@@ -81,7 +81,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   std::vector<FuzzRequest> requests;
   while (input.remaining_bytes() > 0) requests.push_back(ConsumeRequest(input));
-  // WAIT may block, and CLIENT KILL may close the connection.
+  // A command may block, and CLIENT KILL may close the connection.
   const Status status = cluster.ExecuteRequests(requests);
   PINKV_CHECK(status || status.error().code == ErrorCode::kTimeout ||
                   status.error().code == ErrorCode::kUnavailable,

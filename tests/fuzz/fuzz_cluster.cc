@@ -52,10 +52,12 @@ Status FuzzCluster::WriteKeys(int version) {
       {"set", "{b}string", "value" + number}, {"incr", "{b}counter"},
       {"set", "{b}" + number, number},        {"del", "{b}" + previous},
       {"hset", "{b}hash", number, "1"},       {"sadd", "{b}set", number},
-      {"zadd", "{b}zset", number, number},    {"expire", "{b}HASH", "100000"}};
+      {"rpush", "{b}list", number},           {"zadd", "{b}zset", number, number},
+      {"expire", "{b}HASH", "100000"}};
   for (const std::string& member :
        {std::string(kMaxInlineBytes, 'm'), std::string("a"), std::string("b"), number}) {
     requests.push_back({"hset", "{b}HASH", member, number});
+    requests.push_back({"rpush", "{b}LIST", member});
     requests.push_back({"sadd", "{b}SET", member});
     requests.push_back({"zadd", "{b}ZSET", number, member});
   }

@@ -14,9 +14,9 @@ using FuzzRequest = std::vector<std::string>;
 // The slot of every key with the tag "{b}". Shard 0 owns it at first.
 inline constexpr SlotId kFuzzSlot{3300};
 // The upper-case keys are in the range index.
-inline constexpr const char* kFuzzKeys[] = {"{b}string", "{b}counter", "{b}hash",
-                                            "{b}set",    "{b}zset",    "{b}HASH",
-                                            "{b}SET",    "{b}ZSET",    "{b}absent"};
+inline constexpr const char* kFuzzKeys[] = {"{b}string", "{b}counter", "{b}hash",  "{b}set",
+                                            "{b}zset",   "{b}HASH",    "{b}SET",   "{b}ZSET",
+                                            "{b}list",   "{b}LIST",    "{b}absent"};
 
 class FuzzCluster : public SimulatedCluster {
  public:

@@ -5,7 +5,6 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
-from functools import partial
 from pathlib import Path
 from statistics import median
 
@@ -15,7 +14,8 @@ from harness.resp import Argument
 
 # (members of a collection, bytes of a string)
 SIZES = ((16, 64), (100_000, 65_536))
-# $member is a random existing member, $rank a random rank and $value a string.
+# $member is a random existing member, $rank a random rank and $value a string. The time of
+# requests that are separated by semicolons is their sum; they keep the size of a list constant.
 COMMANDS = (
     "SET {k}string $value",
     "GET {k}string",
@@ -34,6 +34,19 @@ COMMANDS = (
     "HINCRBY {k}hash $member 1",
     "HSCAN {k}hash 0 COUNT 100",
     "HGETALL {k}hash",
+    "LLEN {k}list",
+    "LINDEX {k}list $rank",
+    "LRANGE {k}list 5 14",
+    "LRANGE {k}list -10 -1",
+    "LRANGE {k}list 0 -1",
+    "LPOS {k}list $member",
+    "LINSERT {k}list BEFORE member:8 new; LREM {k}list 1 new",
+    "LSET {k}list $rank $member",
+    "LMOVE {k}list {k}list LEFT RIGHT",
+    "RPUSH {k}list $member; LPOP {k}list",
+    "LPUSH {k}list $member; LPOP {k}list",
+    "LPUSH {k}list $member; BRPOP {k}list 0",
+    "LPUSH {k}list $member; LTRIM {k}list 0 -2",
     "SADD {k}set $member",
     "SISMEMBER {k}set $member",
     "SRANDMEMBER {k}set",
@@ -53,6 +66,7 @@ _END_MARKER = b"end-of-batch"
 
 
 def _fill_collections(connection: Connection, member_count: int) -> None:
+    connection.execute_command("DEL", "{k}list")
     for first in range(0, member_count, 1000):
         ranks = range(first, min(first + 1000, member_count))
         members = [f"member:{rank}" for rank in ranks]
@@ -61,6 +75,7 @@ def _fill_collections(connection: Connection, member_count: int) -> None:
         connection.execute_command(
             "ZADD", "{k}zset", *(item for pair in pairs for item in pair[::-1])
         )
+        connection.execute_command("RPUSH", "{k}list", *members)
         connection.execute_command("SADD", "{k}set", *members)
         connection.execute_command("SADD", "{k}other", *members[::2])
 
@@ -97,13 +112,16 @@ def _measure_command(
     system: System, template: str, choices: Mapping[str, Sequence[Argument]]
 ) -> float:
     """Returns microseconds per command. `choices` has the values of the placeholders."""
-    draw_arguments = partial(_draw_arguments, template, choices)
+    parts = template.split(";")
     with Connection(system.primary_address) as connection:
-        # Raises if the system rejects the command.
-        connection.execute_command(*draw_arguments())
+        for part in parts:
+            # Raises if the system rejects the command.
+            connection.execute_command(*_draw_arguments(part, choices))
         batch_size = 1
         while True:
-            requests = b"".join(encode_request(*draw_arguments()) for _ in range(batch_size))
+            requests = b"".join(
+                encode_request(*_draw_arguments(part, choices)) for part in parts * batch_size
+            )
             start_nanoseconds = read_cpu_nanoseconds(system.pids[0])
             run_batch(connection, requests)
             # The kernel updates a thread's time when it blocks.
@@ -156,4 +174,5 @@ def time_commands(
                 columns[template].append(" ".join(medians))
         yield f"us per command for {', '.join(specifications)}: small; large"
         for template, cells in columns.items():
-            yield f"{template.split()[0]} {'; '.join(cells)}"
+            name = "+".join(part.split()[0] for part in template.split(";"))
+            yield f"{name} {'; '.join(cells)}"

@@ -69,15 +69,19 @@ Task<Status> SampleWithRepetition(CommandContext& context, Collection& collectio
 
 }  // namespace
 
+Task<Status> WriteLostMemberCount(CommandContext& context, Error error) {
+  if (error.code != ErrorCode::kDataLoss) co_return std::unexpected(std::move(error));
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> lost_count,
+                      co_await context.transaction.ReadLostMemberCount(context.keys[0]));
+  if (!lost_count) co_return std::unexpected(std::move(error));
+  context.reply.WriteInteger(*lost_count);
+  co_return {};
+}
+
 Task<Status> HandleMemberCount(CommandContext& context, ValueType type) {
   Collection collection(context.transaction, context.keys[0], type);
   if (const Status status = co_await collection.Open(); !status) [[unlikely]] {
-    if (status.error().code != ErrorCode::kDataLoss) co_return status;
-    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> lost_count,
-                        co_await context.transaction.ReadLostMemberCount(context.keys[0]));
-    if (!lost_count) co_return status;
-    context.reply.WriteInteger(*lost_count);
-    co_return {};
+    co_return co_await WriteLostMemberCount(context, status.error());
   }
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
   context.reply.WriteInteger(member_count);

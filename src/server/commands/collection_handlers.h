@@ -7,6 +7,9 @@
 
 namespace pinkv {
 
+// After the first key has failed to open with `error`: the size of an inline collection whose value
+// is lost, if that is known. Otherwise it fails with `error`.
+Task<Status> WriteLostMemberCount(CommandContext& context, Error error);
 // HLEN, SCARD, ZCARD.
 Task<Status> HandleMemberCount(CommandContext& context, ValueType type);
 // HGET, SISMEMBER, ZSCORE.

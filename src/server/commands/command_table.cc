@@ -65,9 +65,9 @@ std::unexpected<Error> MakeUnknownCommandError(Arguments arguments) {
 }
 
 bool ReadsValues(const Command& command) {
-  constexpr uint32_t kDataCategories = AclCategory::kString | AclCategory::kBitmap |
-                                       AclCategory::kHyperLogLog | AclCategory::kHash |
-                                       AclCategory::kSet | AclCategory::kSortedSet;
+  constexpr uint32_t kDataCategories =
+      AclCategory::kString | AclCategory::kBitmap | AclCategory::kHyperLogLog | AclCategory::kHash |
+      AclCategory::kList | AclCategory::kSet | AclCategory::kSortedSet;
   return (command.categories & kDataCategories) != 0 && !command.HasFlag(CommandTrait::kBlindWrite);
 }
 
@@ -97,6 +97,8 @@ CommandTable::CommandTable() {
   add_family(GetBitFieldCommands(), AclCategory::kBitmap);
   add_family(GetHyperLogLogCommands(), AclCategory::kHyperLogLog);
   add_family(GetHashCommands(), AclCategory::kHash);
+  add_family(GetListCommands(), AclCategory::kList);
+  add_family(GetListEndCommands(), AclCategory::kList);
   add_family(GetSetCommands(), AclCategory::kSet);
   add_family(GetSetAlgebraCommands(), AclCategory::kSet);
   add_family(GetSortedSetCommands(), AclCategory::kSortedSet);

@@ -7,6 +7,7 @@
 #include "server/commands/expiry.h"
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
+#include "server/commands/list.h"
 #include "server/commands/rdb_payload.h"
 #include "server/commands/rdb_stream.h"
 #include "server/resp/request_parser.h"
@@ -68,6 +69,25 @@ Task<Status> WriteCollectionPayload(CommandContext& context, ValueType type) {
   co_return co_await collection.ScanRanks({0, member_count}, Direction::kAscending, write_member);
 }
 
+Task<Status> WriteListPayload(CommandContext& context) {
+  ReplyWriter& reply = context.reply;
+  const size_t offset = reply.size();
+  List list(context, context.keys[0]);
+  CO_RETURN_IF_ERROR(co_await list.Open());
+  WriteRdbHeader(reply, ValueType::kList, list.size());
+  const auto write_element = [&](std::string_view element) {
+    WriteRdbMember(reply, ValueType::kList, {.value = element});
+    return CheckPayloadSize(reply.size() - offset) && reply.CheckSize();
+  };
+  co_return co_await list.Scan(list.ranks(), Direction::kAscending, write_element);
+}
+
+Task<Status> WritePayloadBody(CommandContext& context, ValueType type) {
+  if (type == ValueType::kString) return WriteStringPayload(context);
+  if (type == ValueType::kList) return WriteListPayload(context);
+  return WriteCollectionPayload(context, type);
+}
+
 // The payload is built in the reply, where it is charged to the client memory.
 Task<Status> HandleDump(CommandContext& context) {
   ReplyWriter& reply = context.reply;
@@ -77,9 +97,7 @@ Task<Status> HandleDump(CommandContext& context) {
     co_return {};
   }
   const size_t offset = reply.size();
-  CO_RETURN_IF_ERROR(co_await (info->type == ValueType::kString
-                                   ? WriteStringPayload(context)
-                                   : WriteCollectionPayload(context, info->type)));
+  CO_RETURN_IF_ERROR(co_await WritePayloadBody(context, info->type));
   WriteRdbVersion(reply, info->type);
   CO_RETURN_IF_ERROR(CheckPayloadSize(reply.size() - offset));
   // A later call at the same size does not move the reply.
@@ -146,6 +164,19 @@ Task<Status> ValidateMembers(CommandContext& context, DumpPayload payload) {
   }
 }
 
+Task<Status> RestoreList(CommandContext& context, PayloadReader& reader) {
+  List list(context, context.keys[0]);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto element, reader.ReadNextMember());
+    if (!element) break;
+    CO_RETURN_IF_ERROR(co_await list.AppendAndSpill(element->value));
+    CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(element->value)));
+  }
+  CO_RETURN_IF_ERROR(co_await list.EndAppends());
+  list.Save();
+  co_return {};
+}
+
 Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
   const std::unique_ptr<PayloadReader> reader = payload.CreateReader(context.reply.quota());
   if (payload.type == ValueType::kString) {
@@ -153,6 +184,7 @@ Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
     context.transaction.Put(context.keys[0], {}, string.value_or(CollectionMember{}).value);
     co_return {};
   }
+  if (payload.type == ValueType::kList) co_return co_await RestoreList(context, *reader);
   Collection collection(context.transaction, context.keys[0], payload.type);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());

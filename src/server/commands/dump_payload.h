@@ -41,7 +41,7 @@ class PayloadMemory {
   uint64_t buffer_bytes_ = 0;
 };
 
-// Decodes one encoding of a value. A string is one member, whose value is the string.
+// Decodes one encoding of a value. A string, or an element of a list, is the value of a member.
 class PayloadReader : public PayloadMemory {
  public:
   virtual ~PayloadReader() = default;

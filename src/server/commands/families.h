@@ -17,6 +17,8 @@ std::span<const Command> GetBitmapCommands();
 std::span<const Command> GetBitFieldCommands();
 std::span<const Command> GetHyperLogLogCommands();
 std::span<const Command> GetHashCommands();
+std::span<const Command> GetListCommands();
+std::span<const Command> GetListEndCommands();
 std::span<const Command> GetSetCommands();
 std::span<const Command> GetSetAlgebraCommands();
 std::span<const Command> GetSortedSetCommands();

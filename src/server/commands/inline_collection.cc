@@ -17,25 +17,31 @@ bool AreNamesEqual(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-Status InlineCollection::Load(std::string_view encoded) {
-  if (!encoded.empty() && encoded.front() != kPlainVersion &&
-      (encoded.front() != kExpiryVersion || type_ != ValueType::kHash)) {
+Status CheckInlineHeader(ValueType type, std::string_view encoded) {
+  if (!encoded.empty() && encoded.front() != kPlainInlineVersion &&
+      (encoded.front() != kExpiryInlineVersion || type != ValueType::kHash)) {
     return MakeError(ErrorCode::kUnsupportedVersion, "inline collection has format version {}",
                      static_cast<uint8_t>(encoded.front()));
   }
-  if (encoded.size() <= kHeaderBytes || encoded.size() > kMaxInlineBytes ||
-      static_cast<uint8_t>(encoded[kCountOffset]) > kMaxInlineMembers) {
+  if (encoded.size() <= kInlineHeaderBytes || encoded.size() > kMaxInlineBytes ||
+      static_cast<uint8_t>(encoded[kInlineCountOffset]) > kMaxInlineMembers) {
     return MakeError(ErrorCode::kInternal,
                      "inline collection of {} bytes has an invalid size or member count",
                      encoded.size());
   }
+  return {};
+}
+
+Status InlineCollection::Load(std::string_view encoded) {
+  RETURN_IF_ERROR(CheckInlineHeader(type_, encoded));
   size_ = encoded.copy(bytes_.data(), encoded.size());
-  match_offset_ = kHeaderBytes;
+  match_offset_ = kInlineHeaderBytes;
   return {};
 }
 
 std::optional<CollectionMember> InlineCollection::Find(std::string_view name) {
-  if (!SearchRange(name, match_offset_, size_) && !SearchRange(name, kHeaderBytes, match_offset_)) {
+  if (!SearchRange(name, match_offset_, size_) &&
+      !SearchRange(name, kInlineHeaderBytes, match_offset_)) {
     return std::nullopt;
   }
   ByteReader reader = ReadFrom(match_offset_);
@@ -78,9 +84,9 @@ bool InlineCollection::Write(const CollectionMember& member, bool exists) {
 bool InlineCollection::AddExpiryPrefixes() {
   PINKV_CHECK(type_ == ValueType::kHash, "only the fields of a hash can expire");
   InlineCollection converted(type_);
-  converted.bytes_[0] = kExpiryVersion;
-  size_t converted_match_offset = kHeaderBytes;
-  for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
+  converted.bytes_[0] = kExpiryInlineVersion;
+  size_t converted_match_offset = kInlineHeaderBytes;
+  for (ByteReader reader = ReadFrom(kInlineHeaderBytes); !reader.empty();) {
     converted.match_offset_ = converted.size_;
     if (!converted.InsertWithExpiryPrefix(ReadMember(type_, reader))) return false;
     if (GetOffset(reader) == match_offset_) converted_match_offset = converted.size_;
@@ -106,7 +112,7 @@ bool InlineCollection::Insert(const CollectionMember& member) {
   std::memmove(position + member_size, position, size_ - match_offset_);
   EncodeMember(type_, member, position);
   size_ += member_size;
-  ++bytes_[kCountOffset];
+  ++bytes_[kInlineCountOffset];
   return true;
 }
 
@@ -117,18 +123,18 @@ void InlineCollection::Remove(std::string_view name) {
   const std::string_view tail = encoded().substr(GetOffset(reader));
   std::memmove(bytes_.data() + match_offset_, tail.data(), tail.size());
   size_ = match_offset_ + tail.size();
-  --bytes_[kCountOffset];
+  --bytes_[kInlineCountOffset];
 }
 
 void InlineCollection::Clear() {
-  bytes_[0] = kPlainVersion;
-  bytes_[kCountOffset] = 0;
-  size_ = match_offset_ = kHeaderBytes;
+  bytes_[0] = kPlainInlineVersion;
+  bytes_[kInlineCountOffset] = 0;
+  size_ = match_offset_ = kInlineHeaderBytes;
 }
 
 InlineCollection::Position InlineCollection::FindLowerBound(const CollectionMember& bound) const {
   Position position;
-  ByteReader reader = ReadFrom(kHeaderBytes);
+  ByteReader reader = ReadFrom(kInlineHeaderBytes);
   while (!reader.empty() && ScoreOrder()(ReadMember(ValueType::kSortedSet, reader), bound)) {
     position = {position.rank + 1, GetOffset(reader)};
   }

@@ -17,6 +17,15 @@ namespace pinkv {
 inline constexpr size_t kMaxInlineMembers = 128;
 inline constexpr size_t kMaxInlineBytes = 4 * kKiB;
 
+inline constexpr char kPlainInlineVersion = 1;
+// Each value of a hash starts with its field's expiry. Requires format level 5.
+inline constexpr char kExpiryInlineVersion = 2;
+inline constexpr size_t kInlineCountOffset = 1;
+inline constexpr size_t kInlineHeaderBytes = 2;
+
+// Checks the version, the size and the member count.
+Status CheckInlineHeader(ValueType type, std::string_view encoded);
+
 // A sorted set is in ScoreOrder, other types are in insertion order. Returned views are valid until
 // the next edit, and the arguments of an edit must not point into this object.
 class InlineCollection {
@@ -26,7 +35,7 @@ class InlineCollection {
   // Copies `encoded`. Damaged members are not detected, but never cause an out-of-bounds access.
   Status Load(std::string_view encoded);
   std::string_view encoded() const { return {bytes_.data(), size_}; }
-  size_t member_count() const { return static_cast<uint8_t>(bytes_[kCountOffset]); }
+  size_t member_count() const { return static_cast<uint8_t>(bytes_[kInlineCountOffset]); }
 
   std::optional<CollectionMember> Find(std::string_view name);
   // The number of members that precede `bound` in ScoreOrder.
@@ -52,29 +61,24 @@ class InlineCollection {
   void Clear();
 
  private:
-  static constexpr char kPlainVersion = 1;
-  // Each value of a hash starts with its field's expiry. Requires format level 5.
-  static constexpr char kExpiryVersion = 2;
-  static constexpr size_t kCountOffset = 1;
-  static constexpr size_t kHeaderBytes = 2;
-
   struct Position {
     size_t rank = 0;
-    size_t offset = kHeaderBytes;
+    size_t offset = kInlineHeaderBytes;
   };
 
-  bool has_expiry_prefixes() const { return bytes_[0] == kExpiryVersion; }
+  bool has_expiry_prefixes() const { return bytes_[0] == kExpiryInlineVersion; }
   static void SplitExpiryPrefix(CollectionMember& member) {
     ByteReader reader(member.value);
     member.expiry = static_cast<UnixMillis>(reader.ReadVarint());
     member.value = reader.remaining();
   }
   void ScanEncodedMembers(auto&& visit) const {
-    for (ByteReader reader = ReadFrom(kHeaderBytes); !reader.empty();) {
+    for (ByteReader reader = ReadFrom(kInlineHeaderBytes); !reader.empty();) {
       if (!visit(ReadMember(type_, reader))) return;
     }
   }
-  // Changes the encoding to kExpiryVersion. Returns false, without an effect, if it does not fit.
+  // Changes the encoding to kExpiryInlineVersion. Returns false, without an effect, if it does not
+  // fit.
   bool AddExpiryPrefixes();
   // These add an absent member at match_offset_, or in score order. They fail as Write does.
   bool Insert(const CollectionMember& member);
@@ -88,9 +92,9 @@ class InlineCollection {
   bool SearchRange(std::string_view name, size_t begin, size_t end);
 
   ValueType type_;
-  size_t size_ = kHeaderBytes;
+  size_t size_ = kInlineHeaderBytes;
   // The member boundary at which searches start: an edit follows a Find of the same name.
-  size_t match_offset_ = kHeaderBytes;
+  size_t match_offset_ = kInlineHeaderBytes;
   std::array<char, kMaxInlineBytes> bytes_;
 };
 

@@ -125,6 +125,8 @@ Task<Status> HandleObjectEncoding(CommandContext& context) {
     encoding = "stream";
   } else if (info && info->collection.value == 0) {
     encoding = "listpack";
+  } else if (info && info->type == ValueType::kList) {
+    encoding = "quicklist";
   } else if (info) {
     encoding = info->type == ValueType::kSortedSet ? "skiplist" : "hashtable";
   }

@@ -24,6 +24,10 @@ std::vector<KeySpaceId> ListKeySpaces(ValueType type) {
 
 uint64_t KeySpaceView::CountKeys() const { return transaction_.range_index().CountKeys(space_); }
 
+std::optional<std::string_view> KeySpaceView::FindCachedEndKey(Direction direction) const {
+  return transaction_.range_index().FindCachedEndKey(space_, direction);
+}
+
 Task<Result<std::optional<std::string>>> KeySpaceView::Find(std::string_view key) const {
   return transaction_.range_index().GetValue(space_, key);
 }

@@ -41,6 +41,8 @@ class KeySpaceView {
 
   // Reads no disk.
   uint64_t CountKeys() const;
+  // The first key in `direction`, if that needs no scan. Valid until the next other call.
+  std::optional<std::string_view> FindCachedEndKey(Direction direction) const;
   // Requires a space with values.
   Task<Result<std::optional<std::string>>> Find(std::string_view key) const;
   Task<Result<uint64_t>> CountBelow(std::string_view key) const;

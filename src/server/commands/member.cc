@@ -3,6 +3,10 @@
 namespace pinkv {
 namespace {
 
+bool HasPayload(ValueType type) {
+  return type == ValueType::kHash || type == ValueType::kSortedSet;
+}
+
 // The hash value, or the score without its low-order zero bytes. Points into `member`.
 std::string_view GetPayload(ValueType type, const CollectionMember& member) {
   if (type == ValueType::kHash) return member.value;
@@ -25,12 +29,12 @@ char* WriteLengthPrefixed(char* output, std::string_view bytes) {
 
 size_t GetEncodedSize(ValueType type, const CollectionMember& member) {
   return GetLengthPrefixedSize(member.name) +
-         (type == ValueType::kSet ? 0 : GetLengthPrefixedSize(GetPayload(type, member)));
+         (HasPayload(type) ? GetLengthPrefixedSize(GetPayload(type, member)) : 0);
 }
 
 void EncodeMember(ValueType type, const CollectionMember& member, char* output) {
   output = WriteLengthPrefixed(output, member.name);
-  if (type != ValueType::kSet) WriteLengthPrefixed(output, GetPayload(type, member));
+  if (HasPayload(type)) WriteLengthPrefixed(output, GetPayload(type, member));
 }
 
 }  // namespace pinkv

@@ -25,4 +25,13 @@ struct RankRange {
   }
 };
 
+// The ranks from `first` through `last` among `member_count`. A negative index counts from the end.
+inline RankRange ResolveIndexRange(int64_t first, int64_t last, uint64_t member_count) {
+  const auto count = static_cast<int64_t>(member_count);
+  if (first < 0) first = std::max<int64_t>(first + count, 0);
+  last = last < 0 ? last + count : std::min(last, count - 1);
+  if (first > last) return {};
+  return {static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1};
+}
+
 }  // namespace pinkv

@@ -37,10 +37,11 @@ class PlainReader final : public PayloadReader {
     }
     --remaining_count_;
     CollectionMember member;
-    if (type_ != ValueType::kString) {
+    const bool has_name = type_ != ValueType::kString && type_ != ValueType::kList;
+    if (has_name) {
       ASSIGN_OR_RETURN(member.name, ReadRdbString(reader_, decoded_name_, *this));
     }
-    if (type_ == ValueType::kString || type_ == ValueType::kHash) {
+    if (!has_name || type_ == ValueType::kHash) {
       ASSIGN_OR_RETURN(member.value, ReadRdbString(reader_, decoded_value_, *this));
     }
     if (type_ == ValueType::kSortedSet) member.score = reader_.ReadFixed<double>();
@@ -76,6 +77,7 @@ class SequenceReader final : public PayloadReader {
     if (!elements_->ok()) return MakeUserError(kBadPayloadError);
     if (!name) return std::nullopt;
     if (type_ == ValueType::kSet) return CollectionMember{.name = *name};
+    if (type_ == ValueType::kList) return CollectionMember{.value = *name};
     const std::optional<std::string_view> value = elements_->ReadElement(decoded_value_);
     if (!value) return MakeUserError(kBadPayloadError);
     if (type_ == ValueType::kHash) return CollectionMember{.name = *name, .value = *value};
@@ -98,6 +100,56 @@ std::unique_ptr<PayloadReader> CreateSequenceReader(ValueType type, std::string_
   return std::make_unique<SequenceReader<Encoding>>(type, body);
 }
 
+// A node count, followed by each node as one string. With listpacks, a number precedes each node
+// and tells whether it is a sequence or one plain element.
+template <CompactEncoding Encoding>
+class QuicklistReader final : public PayloadReader {
+ public:
+  explicit QuicklistReader(std::string_view body)
+      : body_(body), node_count_(ReadRdbLength(body_)) {}
+
+  Result<std::optional<CollectionMember>> ReadNextMember() override {
+    if (elements_) {
+      if (const auto element = elements_->ReadElement(decoded_element_)) {
+        return CollectionMember{.value = *element};
+      }
+      if (!elements_->ok()) return MakeUserError(kBadPayloadError);
+      elements_.reset();
+    }
+    if (node_count_ == 0) {
+      if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
+      return std::nullopt;
+    }
+    --node_count_;
+    const uint64_t container =
+        Encoding == CompactEncoding::kListpack ? ReadRdbLength(body_) : kPacked;
+    ASSIGN_OR_RETURN(std::optional<std::string_view> value,
+                     ReadRdbString(body_, decompressed_, *this));
+    // No Redis writes an empty node, and skipping many would be one long step.
+    if (container == kPacked)
+      value = elements_.emplace(Encoding, *value).ReadElement(decoded_element_);
+    if (!body_.ok() || !value || (container != kPacked && container != kPlain)) {
+      return MakeUserError(kBadPayloadError);
+    }
+    return CollectionMember{.value = *value};
+  }
+
+ private:
+  static constexpr uint64_t kPlain = 1;
+  static constexpr uint64_t kPacked = 2;
+
+  ByteReader body_;
+  uint64_t node_count_;  // Of those that it has not begun.
+  std::string decompressed_;
+  std::optional<CompactReader> elements_;
+  std::string decoded_element_;
+};
+
+template <CompactEncoding Encoding>
+std::unique_ptr<PayloadReader> CreateQuicklistReader(ValueType /*type*/, std::string_view body) {
+  return std::make_unique<QuicklistReader<Encoding>>(body);
+}
+
 // RESTORE refuses those without a reader, apart from streams. Redis 6 and later do not write 3
 // and 9.
 struct RdbEncoding {
@@ -109,7 +161,7 @@ struct RdbEncoding {
 
 constexpr RdbEncoding kEncodings[] = {
     {0, "string", ValueType::kString, CreatePlainReader},
-    {1, "list"},
+    {1, "list", ValueType::kList, CreatePlainReader},
     {2, "set", ValueType::kSet, CreatePlainReader},
     {3, "zset with text scores"},
     {4, "hash", ValueType::kHash, CreatePlainReader},
@@ -117,15 +169,15 @@ constexpr RdbEncoding kEncodings[] = {
     {6, "module"},
     {7, "module"},
     {9, "hash zipmap"},
-    {10, "list ziplist"},
+    {10, "list ziplist", ValueType::kList, CreateSequenceReader<CompactEncoding::kZiplist>},
     {11, "set intset", ValueType::kSet, CreateSequenceReader<CompactEncoding::kIntset>},
     {12, "zset ziplist", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kZiplist>},
     {13, "hash ziplist", ValueType::kHash, CreateSequenceReader<CompactEncoding::kZiplist>},
-    {14, "list quicklist"},
+    {14, "list quicklist", ValueType::kList, CreateQuicklistReader<CompactEncoding::kZiplist>},
     {RdbStreamType::kBasic, "stream", ValueType::kStream},
     {16, "hash listpack", ValueType::kHash, CreateSequenceReader<CompactEncoding::kListpack>},
     {17, "zset listpack", ValueType::kSortedSet, CreateSequenceReader<CompactEncoding::kListpack>},
-    {18, "list quicklist"},
+    {18, "list quicklist", ValueType::kList, CreateQuicklistReader<CompactEncoding::kListpack>},
     {RdbStreamType::kWithCounters, "stream", ValueType::kStream},
     {20, "set listpack", ValueType::kSet, CreateSequenceReader<CompactEncoding::kListpack>},
     {RdbStreamType::kWithActiveTimes, "stream", ValueType::kStream},
@@ -185,8 +237,8 @@ void WriteRdbHeader(ReplyWriter& reply, ValueType type, uint64_t length) {
 }
 
 void WriteRdbMember(ReplyWriter& reply, ValueType type, const CollectionMember& member) {
-  WriteRdbString(reply, member.name);
-  if (type == ValueType::kHash) WriteRdbString(reply, member.value);
+  if (type != ValueType::kList) WriteRdbString(reply, member.name);
+  if (type == ValueType::kHash || type == ValueType::kList) WriteRdbString(reply, member.value);
   if (type == ValueType::kSortedSet) WriteRdbFixed(reply, member.score);
 }
 

@@ -13,13 +13,6 @@ namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
-RankRange ClampRanks(int64_t first, int64_t last, int64_t member_count) {
-  if (first < 0) first = std::max<int64_t>(first + member_count, 0);
-  last = last < 0 ? last + member_count : std::min(last, member_count - 1);
-  if (first > last) return {};
-  return {static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1};
-}
-
 Task<Result<double>> ReadScore(Collection& set, uint64_t rank) {
   double score = 0;
   const auto take_score = [&](const CollectionMember& member) {
@@ -72,7 +65,7 @@ Task<Result<RankRange>> SortedSetRange::Resolve(Collection& set) const {
   if (!set.exists()) co_return RankRange{};
   if (kind_ == RangeKind::kRank) {
     CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
-    co_return ClampRanks(minimum_.rank, maximum_.rank, static_cast<int64_t>(member_count));
+    co_return ResolveIndexRange(minimum_.rank, maximum_.rank, member_count);
   }
   bool needs_extension = false;
   if (kind_ == RangeKind::kName &&

@@ -13,9 +13,6 @@ struct Feature {
 };
 
 constexpr Feature kFeatures[] = {
-    {"lists",
-     "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx "
-     "lrange lrem lset ltrim rpop rpoplpush rpush rpushx"},
     {"per-field TTLs",
      "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex "
      "httl"},

@@ -143,7 +143,7 @@ struct ClientSession final : ClientState {
   int64_t GetTrackingRedirect() const;
   bool HasUnfinishedRequest() const {
     // A wait for keys may never end, and has no effect until it does.
-    if (blocked != nullptr && replies.IsIdle()) return false;
+    if (blocked != nullptr && blocked->request() != nullptr) return replies.reply_count() > 0;
     return !socket.input().empty() || multi || !replies.IsIdle();
   }
   // Whether the running request, or else the last one, may write.

@@ -92,6 +92,7 @@ void EdgeCache::Write(const ScoreRecord& record) {
 }
 
 void EdgeCache::Erase(CollectionKey collection) {
+  ends_.Erase(collection);
   edges_.erase({collection, Direction::kAscending});
   edges_.erase({collection, Direction::kDescending});
 }
@@ -100,7 +101,7 @@ void EdgeCache::SetCapacity(size_t capacity_bytes) {
   // A power of two, so that most changes of the budget keep the edges.
   const size_t edge_bytes = std::clamp<size_t>(std::bit_floor(capacity_bytes), 1, kMaxEdgeBytes);
   max_edge_count_ = capacity_bytes / edge_bytes;
-  if (edge_bytes != edge_capacity_bytes_ || edges_.size() > max_edge_count_) Clear();
+  if (edge_bytes != edge_capacity_bytes_ || edges_.size() > max_edge_count_) edges_.clear();
   edge_capacity_bytes_ = edge_bytes;
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/log/record.h"
+#include "storage/range/end_cache.h"
 #include "storage/range/entry.h"
 
 namespace pinkv::range {
@@ -64,8 +65,14 @@ class EdgeCache {
   void Add(CollectionKey collection, Direction direction);
   // Called when queries start to see `record`.
   void Write(const ScoreRecord& record);
+  // Both also apply to ends().
   void Erase(CollectionKey collection);
-  void Clear() { edges_.clear(); }
+  void Clear() {
+    edges_.clear();
+    ends_.Clear();
+  }
+  // The counterpart for opaque key spaces.
+  EndCache& ends() { return ends_; }
   void SetCapacity(size_t capacity_bytes);
 
  private:
@@ -75,6 +82,7 @@ class EdgeCache {
   };
 
   std::map<std::pair<CollectionKey, Direction>, CachedEdge> edges_;
+  EndCache ends_;
   uint64_t use_count_ = 0;
   size_t edge_capacity_bytes_ = 0;
   size_t max_edge_count_ = 0;

@@ -129,6 +129,7 @@ void RangeIndex::Stage(const ScoreRecord& record) {
 
 void RangeIndex::Stage(const MemberRecord& record) {
   AcceptMemberRecord(record);
+  edges_.ends().Write(record);
   ++stage_count_;
   active_.Stage(record);
 }
@@ -180,7 +181,7 @@ void RangeIndex::Apply(const ScoreRecord& record) {
 void RangeIndex::Apply(const MemberRecord& record) {
   AcceptMemberRecord(record);
   changes_.RecordChange();
-  active_.Apply(record);
+  if (active_.Apply(record)) edges_.ends().Write(record);
   RotateMemtableIfFull();
 }
 

@@ -99,6 +99,10 @@ class RangeIndex {
   // Requires a space with values.
   Task<Result<std::optional<std::string>>> GetValue(range::KeySpace space, std::string_view key);
   Task<Result<uint64_t>> CountKeysBelow(range::KeySpace space, std::string_view key);
+  // The first key in `direction` of an opaque key space, if that needs no scan. Valid until the
+  // next call of the index.
+  std::optional<std::string_view> FindCachedEndKey(const range::KeySpace& space,
+                                                   Direction direction);
   // Visits keys and values in key order, starting at ascending rank `rank`.
   Task<Status> ScanKeys(range::KeySpace space, uint64_t rank, Direction direction,
                         FieldVisitor visit, ScanHints hints = {});

@@ -245,7 +245,16 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   }
   if (std::cmp_greater_equal(rank, key_count)) co_return {};
   const uint64_t loss_version = lost_.version();
+  const bool has_losses = !lost_.Find(space).empty();
+  range::EndCache& ends = edges_.ends();
+  const uint64_t ends_version = ends.version();
+  const bool uses_ends = space.space_id >= kFirstOpaqueKeySpace && !has_losses;
+  bool is_at_end =
+      uses_ends && std::cmp_equal(rank, direction == Direction::kAscending ? 0 : key_count - 1);
   const auto visit_entry = [&](const Entry& entry) {
+    if (std::exchange(is_at_end, false) && ends.version() == ends_version) {
+      ends.Add(space, direction, entry.key);
+    }
     const uint64_t stage_count = stage_count_;
     if (!visit(entry)) return Scanner::VisitResult::kStop;
     return stage_count == stage_count_ ? Scanner::VisitResult::kContinue
@@ -253,7 +262,9 @@ Task<Status> RangeIndex::Scan(KeySpace space, uint64_t rank, Direction direction
   };
   Scanner scanner(key_count, static_cast<int64_t>(rank), direction);
   const bool is_by_score = space.space_id == KeySpaceId::kByScore;
-  const bool has_losses = !lost_.Find(space).empty();
+  if (const auto* bound = uses_ends ? ends.Find(space, direction) : nullptr) {
+    scanner.SetEndBound(bound->key);
+  }
   const auto find_edge = [&] {
     return is_by_score && !has_losses ? edges_.Find(space.collection, direction) : nullptr;
   };
@@ -391,6 +402,13 @@ Task<Result<std::optional<std::string>>> RangeIndex::GetValue(KeySpace space,
 Task<Result<uint64_t>> RangeIndex::CountKeysBelow(KeySpace space, std::string_view key) {
   return RunQuery<uint64_t>(
       space, [=, this](BlockLoader& blocks) { return CountReadableKeysBelow(space, blocks, key); });
+}
+
+std::optional<std::string_view> RangeIndex::FindCachedEndKey(const KeySpace& space,
+                                                             Direction direction) {
+  const range::EndCache::Bound* bound = edges_.ends().Find(space, direction);
+  if (bound == nullptr || !bound->is_live || !lost_.Find(space).empty()) return std::nullopt;
+  return bound->key;
 }
 
 Task<Status> RangeIndex::ScanKeys(KeySpace space, uint64_t rank, Direction direction,

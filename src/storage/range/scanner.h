@@ -29,6 +29,8 @@ class Scanner {
 
   // Visits the keys that `edge` holds, before the first attempt. Returns true if the scan ended.
   bool VisitEdge(const Edge& edge, Visitor visit);
+  // Before the first attempt: no live key precedes `key` in the scan's direction.
+  void SetEndBound(std::string_view key) { SetBoundary(key, direction_ == Direction::kDescending); }
   // Starts the first attempt at `hint` if that is closer to the next key than the present start.
   void ApplyHint(const RankedKey& hint);
   // Whether the next attempt starts with an offset query.

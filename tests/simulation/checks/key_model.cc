@@ -41,6 +41,18 @@ constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>({{"GET", false},
                                                             {"SISMEMBER", false},
                                                             {"SCARD", false},
                                                             {"SMEMBERS", false},
+                                                            {"LPUSH", true},
+                                                            {"RPUSH", true},
+                                                            {"LPOP", true},
+                                                            {"RPOP", true},
+                                                            {"BLPOP", true},
+                                                            {"RPOPLPUSH", true},
+                                                            {"LTRIM", true},
+                                                            {"LREM", true},
+                                                            {"LINSERT", true},
+                                                            {"LRANGE", false},
+                                                            {"LINDEX", false},
+                                                            {"LLEN", false},
                                                             {"SET", true},
                                                             {"APPEND", true},
                                                             {"SETRANGE", true},
@@ -158,6 +170,69 @@ Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& argum
   }
 }
 
+Words SelectIndexes(const Words& elements, Word first, Word last) {
+  const Word size = std::ssize(elements);
+  const Word begin = std::clamp<Word>(first < 0 ? first + size : first, 0, size);
+  const Word end = std::clamp<Word>((last < 0 ? last + size : last) + 1, begin, size);
+  return {elements.begin() + begin, elements.begin() + end};
+}
+
+Words PopElements(Words& elements, bool is_left, Word count) {
+  if (elements.empty()) return {kNullWord};
+  Words popped =
+      is_left ? SelectIndexes(elements, 0, count - 1) : SelectIndexes(elements, -count, -1);
+  elements = is_left ? SelectIndexes(elements, count, -1) : SelectIndexes(elements, 0, -count - 1);
+  if (!is_left) std::ranges::reverse(popped);
+  return popped;
+}
+
+Words ExecuteListCommand(Words& elements, Opcode opcode, const Words& arguments) {
+  switch (opcode) {
+    case Opcode::kLPush:
+      elements.insert(elements.begin(), arguments.rbegin(), arguments.rend());
+      break;
+    case Opcode::kRPush:
+      elements.insert(elements.end(), arguments.begin(), arguments.end());
+      break;
+    case Opcode::kLPop:
+    case Opcode::kRPop:
+      return PopElements(elements, opcode == Opcode::kLPop, arguments[0]);
+    case Opcode::kBLPop:
+      return PopElements(elements, /*is_left=*/true, 1);
+    case Opcode::kRPopLPush:
+      if (elements.empty()) return {kNullWord};
+      std::ranges::rotate(elements, elements.end() - 1);
+      return {elements.front()};
+    case Opcode::kLTrim:
+      elements = SelectIndexes(elements, arguments[0], arguments[1]);
+      return {kOkWord};
+    case Opcode::kLRem: {
+      Word count = 0;
+      std::erase_if(elements, [&](Word element) {
+        if (element != arguments[1] || (arguments[0] != 0 && count == arguments[0])) return false;
+        ++count;
+        return true;
+      });
+      return {count};
+    }
+    case Opcode::kLInsert: {
+      const auto pivot = std::ranges::find(elements, arguments[0]);
+      if (pivot == elements.end()) return {elements.empty() ? 0 : -1};
+      elements.insert(pivot + 1, arguments[1]);
+      break;
+    }
+    case Opcode::kLRange:
+      return SelectIndexes(elements, arguments[0], arguments[1]);
+    case Opcode::kLIndex: {
+      const Words selected = SelectIndexes(elements, arguments[0], arguments[0]);
+      return selected.empty() ? Words{kNullWord} : selected;
+    }
+    default:
+      break;
+  }
+  return {std::ssize(elements)};
+}
+
 Word GetLength(const Pairs& tokens) {
   return tokens.empty()
              ? 0
@@ -200,6 +275,9 @@ std::vector<std::string> KeyCommand::FormatArguments(const std::string& key) con
   std::vector<std::string> request = {name, key};
   std::ranges::transform(arguments, std::back_inserter(request), FormatWord);
   if (opcode == Opcode::kSet && arguments.size() == 2) request.insert(request.end() - 1, "PXAT");
+  if (opcode == Opcode::kBLPop) request.emplace_back("0.05");
+  if (opcode == Opcode::kRPopLPush) request.push_back(key);
+  if (opcode == Opcode::kLInsert) request.insert(request.begin() + 2, "AFTER");
   if (opcode == Opcode::kZRange) request.emplace_back("WITHSCORES");
   return request;
 }
@@ -209,6 +287,8 @@ Result<Words> KeyCommand::ParseReply(ReplyView reply) const {
       reply.type() == ReplyType::kBulkString) {
     return ParseTokenSequence(reply.text());
   }
+  if (opcode == Opcode::kBLPop && reply.type() == ReplyType::kArray)
+    return ParseWords(*++reply.begin());
   ASSIGN_OR_RETURN(Words words, ParseWords(reply));
   if (opcode == Opcode::kSMembers) std::ranges::sort(words);
   if (opcode != Opcode::kHGetAll || words.size() % 2 != 0) return words;
@@ -226,7 +306,12 @@ std::string KeyCommand::ToString() const {
 
 Words KeyModel::Execute(const KeyCommand& command) {
   const Words& arguments = command.arguments;
-  const bool exists = value != kNullWord || !members.empty() || stream.exists;
+  const bool exists = value != kNullWord || !members.empty() || !elements.empty() || stream.exists;
+  if (command.opcode >= Opcode::kLPush && command.opcode <= Opcode::kLLen) {
+    Words reply = ExecuteListCommand(elements, command.opcode, arguments);
+    if (elements.empty()) expiry = 0;
+    return reply;
+  }
   switch (command.opcode) {
     case Opcode::kGet:
       return {value};
@@ -275,6 +360,8 @@ Words KeyModel::Execute(const KeyCommand& command) {
 std::string KeyModel::ToString() const {
   if (stream.exists)
     return fmt::format("stream {} with expiry {}", DescribeWords(stream.ReadAll()), expiry);
+  if (!elements.empty())
+    return fmt::format("list {} with expiry {}", DescribeWords(elements), expiry);
   return fmt::format("{} with expiry {}",
                      DescribeWords(members.empty() ? Words{value} : Flatten(members)), expiry);
 }

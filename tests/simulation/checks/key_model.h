@@ -38,6 +38,18 @@ enum class Opcode {
   kSIsMember,  // Member.
   kSCard,
   kSMembers,
+  kLPush,      // Elements.
+  kRPush,      // Elements.
+  kLPop,       // Count.
+  kRPop,       // Count.
+  kBLPop,      // It has a short timeout, and its reply omits the key.
+  kRPopLPush,  // The key is also the destination.
+  kLTrim,      // First index, last index.
+  kLRem,       // Count, which is not negative, and element.
+  kLInsert,    // Pivot, and the element that follows it.
+  kLRange,     // First index, last index.
+  kLIndex,     // Index.
+  kLLen,
   // These treat a string as an array of tokens of one size, in which gaps hold zero bytes.
   kSetTokens,  // The only token.
   kAppend,     // Token.
@@ -68,6 +80,7 @@ struct KeyModel {
   Word value = kNullWord;
   // Sorted pairs of member and value or score, or of byte offset and token.
   std::vector<std::pair<Word, Word>> members;
+  Words elements{};  // Of a list.
   UnixMillis expiry = 0;
   StreamModel stream{};
 

@@ -24,6 +24,7 @@ KeyCommand MakeFullRead(KeyKind kind) {
     return MakeStreamCommand(Opcode::kStreamRead, StreamOpcode::kReadAll);
   if (kind == KeyKind::kSet) return {.opcode = Opcode::kSMembers};
   if (kind == KeyKind::kTokenArray) return {.opcode = Opcode::kGetTokens};
+  if (kind == KeyKind::kList) return {Opcode::kLRange, {0, -1}};
   if (kind == KeyKind::kSortedSet) return {Opcode::kZRange, {0, INT32_MAX}};
   return {.opcode = kind == KeyKind::kHash ? Opcode::kHGetAll : Opcode::kGet};
 }
@@ -49,6 +50,7 @@ KeyCommand CommandGenerator::DrawRead(const KeyShape& shape) {
   }
   if (shape.kind == KeyKind::kStream) return DrawStreamRead();
   if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayRead(shape);
+  if (shape.kind == KeyKind::kList) return DrawListRead(shape);
   if (shape.kind == KeyKind::kSet) {
     if (random_.DrawBool(0.3)) return {.opcode = Opcode::kSCard};
     return {Opcode::kSIsMember, {DrawMember(shape)}};
@@ -77,11 +79,42 @@ KeyCommand CommandGenerator::DrawWrite(const KeyShape& shape, UnixMillis now) {
   if (shape.kind == KeyKind::kTokenArray) return DrawTokenArrayWrite(shape);
   if (shape.kind == KeyKind::kSet)
     return {random_.DrawBool(0.3) ? Opcode::kSRem : Opcode::kSAdd, DrawMembers(shape)};
+  if (shape.kind == KeyKind::kList) return DrawListWrite(shape);
   if (shape.kind == KeyKind::kCounter) return {Opcode::kIncrBy, {DrawInteger(1, 1'000'000)}};
   if (shape.kind != KeyKind::kString) return DrawCollectionWrite(shape);
   KeyCommand command{Opcode::kSet, {DrawValue(shape.max_value_bytes)}};
   if (shape.uses_expiry && random_.DrawBool(0.5)) command.arguments.push_back(DrawExpiry(now));
   return command;
+}
+
+KeyCommand CommandGenerator::DrawListRead(const KeyShape& shape) {
+  if (random_.DrawBool(0.2)) return {.opcode = Opcode::kLLen};
+  const Word index = DrawInteger(-5, shape.member_count / 2);
+  if (random_.DrawBool(0.5)) return {Opcode::kLIndex, {index}};
+  return {Opcode::kLRange, {index, index + DrawInteger(0, 5)}};
+}
+
+// Pops outweigh pushes, so that blocking pops find empty lists.
+KeyCommand CommandGenerator::DrawListWrite(const KeyShape& shape) {
+  if (random_.DrawBool(0.35)) {
+    return {random_.DrawOneOf({Opcode::kLPush, Opcode::kRPush}), DrawMembers(shape)};
+  }
+  const Word count = DrawInteger(1, random_.DrawBool(0.3) ? shape.member_count : 3);
+  switch (random_.DrawBelow(8)) {
+    case 0:
+      return {Opcode::kLTrim, {count, -DrawInteger(1, 20)}};
+    case 1:
+      return {Opcode::kLRem, {DrawInteger(0, 2), DrawMember(shape)}};
+    case 2:
+      return {Opcode::kLInsert, {DrawMember(shape), DrawValue(shape.member_padding_bytes)}};
+    case 3:
+      return {.opcode = Opcode::kRPopLPush};
+    case 4:
+    case 5:
+      return {.opcode = Opcode::kBLPop};
+    default:
+      return {random_.DrawOneOf({Opcode::kLPop, Opcode::kRPop}), {count}};
+  }
 }
 
 KeyCommand CommandGenerator::DrawCollectionWrite(const KeyShape& shape) {

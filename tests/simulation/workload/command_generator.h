@@ -6,7 +6,7 @@
 
 namespace pinkv {
 
-enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kTokenArray, kStream };
+enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kList, kTokenArray, kStream };
 
 struct KeyShape {
   KeyKind kind = KeyKind::kString;
@@ -36,6 +36,8 @@ class CommandGenerator {
   Words DrawMembers(const KeyShape& shape);
   Word DrawMember(const KeyShape& shape);
   UnixMillis DrawExpiry(UnixMillis now);
+  KeyCommand DrawListRead(const KeyShape& shape);
+  KeyCommand DrawListWrite(const KeyShape& shape);
   KeyCommand DrawCollectionWrite(const KeyShape& shape);
   KeyCommand DrawTokenArrayRead(const KeyShape& shape);
   KeyCommand DrawTokenArrayWrite(const KeyShape& shape);

@@ -82,6 +82,18 @@ TEST_F(BlockedClientsTest, OnlyAKeyOfItsTypeEndsTheWait) {
   EXPECT_EQ(client.Receive(), "[b y 2]");
 }
 
+TEST_F(BlockedClientsTest, MoveWakesTheWaiterOfItsDestinationBehindOneOfAnotherType) {
+  TestClient other_type = StartBlocked("BZPOPMIN {b}2 0");
+  TestClient failing = StartBlocked("BRPOPLPUSH b {b}text 0");
+  TestClient mover = StartBlocked("BLMOVE b {b}2 LEFT RIGHT 0");
+  TestClient consumer = StartBlocked("BLPOP {b}2 0");
+  writer_->CallPipeline({"SET {b}text x", "RPUSH b job"});
+  EXPECT_THAT(failing.Receive(), StartsWith("WRONGTYPE"));
+  EXPECT_EQ(mover.Receive(), "job");
+  EXPECT_EQ(consumer.Receive(), "[{b}2 job]");
+  EXPECT_EQ(port_->blocked_connection_count, 1);
+}
+
 TEST_F(BlockedClientsTest, UndeclaredKeyOfAScriptEndsTheWait) {
   TestClient client = StartBlocked("BZPOPMIN {b}2 0");
   ASSERT_EQ(writer_->Call("EVAL return(redis.call('zadd','{b}2',1,'x')) 1 b"), "1");

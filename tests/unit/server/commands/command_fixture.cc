@@ -67,6 +67,7 @@ std::string RenderEncodedReply(std::string_view encoded) {
 }
 
 Task<Result<std::string>> CommandTest::RunTransaction(std::vector<Request> requests) {
+  if (uses_format_level_5) fixture.EnableFormatLevel5();
   std::vector<ResolvedRequest> resolved_requests;
   std::vector<Key> keys;
   TransactionMode mode = TransactionMode::kReadOnly;
@@ -145,6 +146,10 @@ void ScriptTest::FinishScriptLine(const Request& request) {
   const auto resolved = ResolveRequest(table, request).value_or(ResolvedRequest{});
   for (const std::string& key : Request(resolved.key_names.begin(), resolved.key_names.end())) {
     const std::string type_name = ExecuteRequest({"type", key}).substr(1);
+    if (GetParam().is_indexed && type_name == "list") {
+      ExecuteAll({{"rpush", key, std::string(kMaxInlineBytes, 'x')}, {"rpop", key}}).value();
+      ASSERT_EQ(ExecuteRequest({"object", "encoding", key}), "quicklist");
+    }
     for (const ValueType type : kCollectionTypes) {
       if (!GetParam().is_indexed || type_name != GetTypeName(type)) continue;
       AddMembers(type, key, 0, kMaxInlineMembers);

@@ -49,6 +49,7 @@ class CommandTest : public testing::Test {
 
   StoreFixture fixture;
   CommandTable table;
+  bool uses_format_level_5 = false;  // Lasts across restarts of the store.
   Protocol protocol = Protocol::kResp2;
   MemoryQuota client_memory{UINT64_MAX};
 };

@@ -51,7 +51,8 @@ TEST_F(CommandTableTest, ResolvesSubcommandsAndChecksArity) {
   EXPECT_EQ(Resolve({"object"}), "ERR wrong number of arguments for 'object' command");
   EXPECT_EQ(Resolve({"get", "a", "b"}), "ERR wrong number of arguments for 'get' command");
   EXPECT_EQ(Resolve({"x", "a"}), "ERR unknown command 'x', with args beginning with: 'a' ");
-  EXPECT_EQ(Resolve({"LPUSH", "a"}), "ERR command 'LPUSH' is not supported: pinkv has no lists");
+  EXPECT_EQ(Resolve({"FCALL", "a"}),
+            "ERR command 'FCALL' is not supported: pinkv has no functions");
 }
 
 TEST_F(CommandTableTest, DescribesCommands) {

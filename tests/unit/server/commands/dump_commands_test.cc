@@ -136,6 +136,33 @@ TEST_F(DumpTest, RestoresCompactEncodings) {
   EXPECT_EQ(Execute("get a"), "abcabcabcabcabcab" + std::string(500, 'x') + "abcabcab");
 }
 
+TEST_F(DumpTest, RestoresEveryEncodingOfAList) {
+  uses_format_level_5 = true;
+  // Each sequence holds "a" and 5, and has its length before it.
+  const std::string ziplist =
+      "\x10\x10\0\0\0\x0d\0\0\0\x02\0\0\x01"
+      "a\x03\xf6\xff"s;
+  const std::string listpack =
+      "\x0c\x0c\0\0\0\x02\0\x81"
+      "a\x02\x05\x01\xff"s;
+  for (const auto& [content, elements] :
+       {std::pair("\x01\x02\x01z\xc0\x05"s, "[z 5]"),
+        {"\x0a" + ziplist, "[a 5]"},
+        {fmt::format("\x0e\x02{0}{0}", ziplist), "[a 5 a 5]"},
+        {fmt::format("\x12\x03\x02{0}\x01\x01z\x02{0}", listpack), "[a 5 z a 5]"}}) {
+    for (size_t size = 1; size < content.size(); ++size) {
+      EXPECT_EQ(Restore(AppendRdbTrailer(content.substr(0, size))), "-ERR Bad data format") << size;
+    }
+    EXPECT_EQ(Restore(AppendRdbTrailer(content)), "+OK");
+    EXPECT_EQ(Execute("lrange a 0 -1"), elements);
+  }
+  // No node, an empty node, and an unknown container.
+  for (const std::string& content :
+       {"\x12\x00"s, "\x12\x01\x02\x07\x07\0\0\0\0\0\xff"s, "\x12\x01\x03\x01z"s}) {
+    EXPECT_EQ(Restore(AppendRdbTrailer(content)), "-ERR Bad data format");
+  }
+}
+
 TEST_F(DumpTest, RefusesEveryTruncatedCompactEncoding) {
   for (const std::string& content :
        {kZiplistHash, kZiplistSortedSet, kListpackHash, kIntset, kCompressedString}) {
@@ -157,16 +184,16 @@ TEST_F(DumpTest, RefusesAnInvalidCompressedString) {
 
 TEST_F(DumpTest, RefusesAnInvalidPayloadWithoutWriting) {
   EXPECT_EQ(Execute("set a old"), "+OK");
-  // The first is also the content of a legacy string, but has the checksum of a Redis list.
-  for (const auto& [content, name] : {std::pair("\x01\x00new"s, "list"),
+  for (const auto& [content, name] : {std::pair("\x09\x00"s, "hash zipmap"),
                                       {"\x19\x01x", "hash listpack with field TTLs"},
                                       {"\x70", "RDB type 112"}}) {
     EXPECT_EQ(Restore(AppendRdbTrailer(content)),
               fmt::format("-ERR DUMP payload has the unsupported encoding '{}'", name));
   }
   // No type, no string, no member, a missing member, an extra byte, a huge length and a NaN score.
+  // Then the content of a legacy string with the checksum of a Redis list.
   for (const std::string& content :
-       {""s, "\x00"s, "\x02\x00"s, "\x02\x02\x01x"s, "\x02\x01\x01xy"s,
+       {"\x01\x00new"s, ""s, "\x00"s, "\x02\x00"s, "\x02\x02\x01x"s, "\x02\x01\x01xy"s,
         "\x00\x81\xff\xff\xff\xff\xff\xff\xff\xff"s, "\x05\x01\x01x\0\0\0\0\0\0\xf8\x7f"s}) {
     EXPECT_EQ(Restore(AppendRdbTrailer(content)), "-ERR Bad data format");
   }

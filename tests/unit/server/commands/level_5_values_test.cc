@@ -80,7 +80,7 @@ TEST_F(Level5ValueTest, CommandsRefuseWhatTheyCannotInterpret) {
     type list => +list
     type unknown => +unknown
     get list => -WRONGTYPE Operation against a key holding the wrong kind of value
-    dump list => -ERR this version has no commands for a list
+    lrange list 0 -1 => [x]
     hget hash x => -ERR this version has no commands for a hash with field deadlines
     copy hash copy => :1
     rename copy renamed => +OK
