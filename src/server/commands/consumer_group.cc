@@ -14,13 +14,13 @@ constexpr char kNameTag = 0;
 constexpr uint64_t kMaxBatchEntryCount = 256;
 constexpr size_t kMaxQuotedNameBytes = 1024;
 
-range::KeyInterval MakePrefixInterval(const std::string& prefix) {
-  return {prefix, prefix + kAboveOrderedIntegers};
+Task<Result<KeySelection>> SelectPrefix(KeySpaceView space, std::string prefix) {
+  co_return co_await space.Select({prefix, prefix + kAboveOrderedIntegers});
 }
 
 Task<Result<uint64_t>> RemovePrefix(CommandContext& context, KeySpaceView space,
                                     std::string prefix) {
-  CO_ASSIGN_OR_RETURN(const auto selection, co_await space.Select(MakePrefixInterval(prefix)));
+  CO_ASSIGN_OR_RETURN(const auto selection, co_await SelectPrefix(space, std::move(prefix)));
   CO_RETURN_IF_ERROR(co_await space.RemoveRanks(context, selection.ranks));
   co_return selection.ranks.size();
 }
@@ -141,8 +141,7 @@ Task<Result<uint64_t>> ConsumerGroup::RemoveConsumer(CommandContext& context,
   const std::string index_prefix = MakeIndexPrefix(consumer.state.number);
   const KeySpaceView index = stream_->GetSpace(StreamSpace::kPendingByConsumer);
   KeySpaceView pending = stream_->GetSpace(StreamSpace::kPending);
-  CO_ASSIGN_OR_RETURN(const auto selection,
-                      co_await index.Select(MakePrefixInterval(index_prefix)));
+  CO_ASSIGN_OR_RETURN(const auto selection, co_await SelectPrefix(index, index_prefix));
   CO_ASSIGN_OR_RETURN(const uint64_t group_count, co_await CountPending(nullptr));
   if (selection.ranks.size() == group_count) {
     CO_RETURN_IF_ERROR(co_await RemovePrefix(context, pending, prefix_));
@@ -161,19 +160,30 @@ Task<Result<uint64_t>> ConsumerGroup::RemoveConsumer(CommandContext& context,
   co_return co_await RemovePrefix(context, index, index_prefix);
 }
 
-Task<Result<KeySelection>> ConsumerGroup::SelectConsumers() const {
-  co_return co_await stream_->GetSpace(StreamSpace::kConsumers).Select(MakePrefixInterval(prefix_));
+ReadyOrTask<Result<KeySelection>> ConsumerGroup::SelectOwnKeys(KeySpaceId space) const {
+  const KeySpaceView view = stream_->GetSpace(space);
+  if (stream_->CountGroups() == 1) return KeySelection{.ranks = {0, view.CountKeys()}};
+  return SelectPrefix(view, prefix_);
 }
 
 Task<Result<std::vector<Consumer>>> ConsumerGroup::ReadConsumers(KeySelection& selection) const {
-  MemberList batch;
-  CO_RETURN_IF_ERROR(
-      co_await stream_->GetSpace(StreamSpace::kConsumers).ReadBatch(selection.ranks, batch));
   std::vector<Consumer> consumers;
-  for (const CollectionMember& entry : batch.members()) {
-    CO_ASSIGN_OR_RETURN(const auto state, Decode<ConsumerState>(entry.value));
-    consumers.push_back({std::string(entry.name.substr(prefix_.size() + 1)), state, true});
-  }
+  bool is_valid = true;
+  uint64_t key_bytes = 0;
+  const auto add_consumer = [&](std::string_view key, std::string_view value) {
+    const Result<ConsumerState> state = Decode<ConsumerState>(value);
+    is_valid &= state.has_value();
+    consumers.push_back({std::string(key.substr(prefix_.size() + 1)),
+                         state.value_or(ConsumerState{}), /*is_stored=*/true});
+    key_bytes += key.size();
+    return key_bytes < kMemberBatchBytes;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await stream_->GetSpace(StreamSpace::kConsumers)
+          .ScanSelection(selection, Direction::kAscending, kMaxBatchEntryCount, add_consumer));
+  if (!is_valid) co_return MakeError(ErrorCode::kMalformed, "a consumer is malformed");
+  selection.ranks.begin += consumers.size();
+  selection.begin_key.reset();
   co_return consumers;
 }
 
@@ -203,11 +213,12 @@ void ConsumerGroup::RemoveDelivery(StreamId id, const Delivery& current) {
 }
 
 Task<Result<uint64_t>> ConsumerGroup::CountPending(const Consumer* consumer) const {
-  const std::string prefix =
-      consumer != nullptr ? MakeIndexPrefix(consumer->state.number) : prefix_;
-  CO_ASSIGN_OR_RETURN(const auto selection,
-                      co_await stream_->GetSpace(StreamSpace::kPendingByConsumer)
-                          .Select(MakePrefixInterval(prefix)));
+  CO_ASSIGN_OR_RETURN(
+      const auto selection,
+      co_await (consumer == nullptr
+                    ? SelectOwnKeys(StreamSpace::kPending)
+                    : SelectPrefix(stream_->GetSpace(StreamSpace::kPendingByConsumer),
+                                   MakeIndexPrefix(consumer->state.number))));
   co_return selection.ranks.size();
 }
 
@@ -274,7 +285,7 @@ Task<Status> ConsumerGroup::VisitPending(CommandContext& context, const Consumer
 
 Task<Result<StreamIdRange>> ConsumerGroup::ReadPendingBounds() const {
   const KeySpaceView space = stream_->GetSpace(StreamSpace::kPending);
-  CO_ASSIGN_OR_RETURN(const auto selection, co_await space.Select(MakePrefixInterval(prefix_)));
+  CO_ASSIGN_OR_RETURN(const auto selection, co_await SelectOwnKeys(StreamSpace::kPending));
   StreamIdRange bounds;
   for (const Direction direction : {Direction::kAscending, Direction::kDescending}) {
     const auto take_id = [&](std::string_view key, std::string_view /*value*/) {

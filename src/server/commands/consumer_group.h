@@ -90,7 +90,9 @@ class ConsumerGroup {
   void SaveConsumer(Consumer& consumer);
   // Removes its pending entries too, and returns their number.
   Task<Result<uint64_t>> RemoveConsumer(CommandContext& context, const Consumer& consumer);
-  Task<Result<KeySelection>> SelectConsumers() const;
+  ReadyOrTask<Result<KeySelection>> SelectConsumers() const {
+    return SelectOwnKeys(StreamSpace::kConsumers);
+  }
   // Returns a bounded number of consumers by name, and drops them from the nonempty `selection`.
   Task<Result<std::vector<Consumer>>> ReadConsumers(KeySelection& selection) const;
 
@@ -114,6 +116,8 @@ class ConsumerGroup {
  private:
   ConsumerGroup(Stream& stream, std::string key, const GroupState& state);
 
+  // Requires a stored group. The only group of a stream needs no rank query.
+  ReadyOrTask<Result<KeySelection>> SelectOwnKeys(KeySpaceId space) const;
   std::string MakeConsumerKey(std::string_view name) const;
   std::string MakeIndexPrefix(uint64_t consumer_number) const;
 

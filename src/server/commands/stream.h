@@ -60,6 +60,21 @@ Task<Result<size_t>> CountLeadingStreamIds(CommandContext& context, Arguments ar
 // Fails with the error of ParseStreamId.
 Task<Status> CheckStreamIds(CommandContext& context, Arguments arguments);
 
+// A queue must be able to drain on a full node. The writes of its consumers within this scope
+// therefore count as a removal, which copies no member.
+class DrainingScope {
+ public:
+  explicit DrainingScope(Transaction& transaction) : transaction_(transaction) {
+    transaction.BeginRemovalByCopy(/*member_count=*/0);
+  }
+  DrainingScope(const DrainingScope&) = delete;
+  DrainingScope& operator=(const DrainingScope&) = delete;
+  ~DrainingScope() { transaction_.EndRemovalByCopy(); }
+
+ private:
+  Transaction& transaction_;
+};
+
 class Stream {
  public:
   // The entry is valid during the call, which must not write. Returning false ends the scan.

@@ -216,6 +216,7 @@ Task<Status> HandleTrim(CommandContext& context) {
 }
 
 Task<Status> HandleDelete(CommandContext& context) {
+  const DrainingScope draining(context.transaction);
   Stream stream(context.transaction, context.keys[0]);
   CO_RETURN_IF_ERROR(co_await stream.OpenWithMetadata());
   const Arguments ids = stream.exists() ? context.arguments.subspan(2) : Arguments();

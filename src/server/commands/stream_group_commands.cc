@@ -71,6 +71,7 @@ Task<Status> HandleCreate(CommandContext& context) {
 }
 
 Task<Status> HandleSetId(CommandContext& context) {
+  const DrainingScope draining(context.transaction);
   const Arguments arguments = context.arguments;
   CO_ASSIGN_OR_RETURN(const auto options, ParseGroupOptions(arguments, /*is_creation=*/false));
   Stream stream(context.transaction, context.keys[0]);

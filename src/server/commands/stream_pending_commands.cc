@@ -159,7 +159,8 @@ class ClaimWriter {
         group_(group),
         consumer_(std::move(consumer)),
         options_(options),
-        array_(context) {}
+        array_(context),
+        draining_(context.transaction) {}
 
   // `current` is the result of FindDelivery. A pending entry whose stream entry is gone is removed.
   Task<Result<Outcome>> ClaimEntry(StreamId id, const std::optional<Delivery>& current) {
@@ -201,6 +202,7 @@ class ClaimWriter {
   Consumer consumer_;
   const ClaimOptions& options_;
   DeferredArray array_;
+  DrainingScope draining_;
 };
 
 Status ParseClaimOptions(Arguments arguments, UnixMillis now, ClaimOptions& options) {

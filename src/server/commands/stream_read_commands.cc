@@ -206,8 +206,7 @@ class GroupReader {
       if (selection.ranks.size() > 0) {
         streams.BeginStream(key_);
         CO_RETURN_IF_ERROR(co_await DeliverEntries(std::move(selection), streams));
-      } else if (consumer_.is_stored && ComputeIdleTime(now, consumer_.state.seen_time) <
-                                            (options_.timeout ? kSeenTimeIntervalMs : 1)) {
+      } else if (!NeedsSeenTimeUpdate(now)) {
         co_return false;
       }
     }
@@ -220,6 +219,15 @@ class GroupReader {
   }
 
  private:
+  // For a read without entries. Polls must not use up the log that a full node still accepts.
+  bool NeedsSeenTimeUpdate(UnixMillis now) const {
+    if (!consumer_.is_stored) return true;
+    const Transaction& transaction = context_.transaction;
+    const UnixMillis interval_ms = options_.timeout ? kSeenTimeIntervalMs : 1;
+    return ComputeIdleTime(now, consumer_.state.seen_time) >= interval_ms &&
+           transaction.CheckCanCommit() && transaction.CheckWrite(WriteKind::kGrowth);
+  }
+
   Task<Status> DeliverEntries(KeySelection selection, StreamListWriter& streams) {
     ReplyWriter& reply = context_.reply;
     uint64_t remaining_count = std::min(selection.ranks.size(), options_.max_count);
@@ -320,6 +328,7 @@ Task<Status> HandleGroupRead(CommandContext& context) {
     CO_RETURN_IF_ERROR(co_await reader.Open(ids[index]));
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
+  const DrainingScope draining(context.transaction);
   StreamListWriter streams(context);
   bool has_writes = false;
   for (size_t index = 0; index < keys.size(); ++index) {

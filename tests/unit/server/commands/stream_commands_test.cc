@@ -12,6 +12,7 @@ namespace {
 using namespace std::string_literals;
 using testing::EndsWith;
 using testing::HasSubstr;
+using testing::Not;
 using testing::StartsWith;
 
 class StreamTest : public CommandTest {
@@ -175,6 +176,25 @@ TEST_F(StreamTest, IsRefusedBelowFormatLevel5) {
     EXPECT_THAT(Execute(line), HasSubstr("needs format level 5"));
   }
   EXPECT_EQ(Execute("exists s"), ":0");
+}
+
+TEST_F(StreamTest, QueueDrainsOnAFullNode) {
+  AddEntries("s", 1, 4);
+  Execute("xgroup create s g 0");
+  fixture.store().SetIndexMemoryExhausted(true);
+  EXPECT_THAT(Execute("xadd s * a b"), HasSubstr("memory limit"));
+  CheckScript(R"(
+    xreadgroup group g a streams s > => [[s [[1-0 [f 1]] [2-0 [f 2]] [3-0 [f 3]]]]]
+    xautoclaim s g b 0 0 justid => [0-0 [1-0 2-0 3-0] []]
+    xack s g 1 2 3 => :3
+    xdel s 1 => :1
+    xtrim s maxlen 0 => :2
+  )");
+  fixture.simulation().RunFor(1s);
+  EXPECT_EQ(Execute("xreadgroup group g a streams s >"), "nil");
+  EXPECT_THAT(Execute("xinfo consumers s g"), Not(HasSubstr("idle :0")));
+  EXPECT_THAT(ExecuteAll({ParseRequest("xdel s 2"), ParseRequest("xadd s * a b")}).error().message,
+              HasSubstr("memory limit"));
 }
 
 TEST_F(StreamTest, LargeStreamIsCopiedRestoredAndRemovedBeyondTheTransactionLimit) {
