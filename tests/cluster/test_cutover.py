@@ -111,6 +111,65 @@ def test_shop_moves_in_and_out_with_equal_contents_and_deadlines(
         assert is_equal
 
 
+@pytest.mark.parametrize("entry_count", [30, 20_500])
+def test_stream_moves_in_and_out_with_its_groups(
+    cluster, standalone_valkey, valkey_address, entry_count
+):
+    def read_stream(connection):
+        stream, groups, pending, entries = connection.execute_pipeline(
+            [
+                ("XINFO", "STREAM", "events"),
+                ("XINFO", "GROUPS", "events"),
+                ("XPENDING", "events", "g", "-", "+", 1000),
+                ("XRANGE", "events", "-", "+"),
+            ]
+        )
+        # Without the sizes of Valkey's tree, and with idle times in hours.
+        return (
+            stream[6:],
+            groups,
+            [(*row[:2], row[2] // 3_600_000, row[3]) for row in pending],
+            entries,
+        )
+
+    with Connection(standalone_valkey) as source, Connection(valkey_address) as destination:
+        source.execute_pipeline(
+            [
+                *(
+                    ("XADD", "events", f"{index // 3}-*", "n", index)
+                    for index in range(entry_count)
+                ),
+                ("XGROUP", "CREATE", "events", "g", 0),
+                ("XGROUP", "CREATE", "events", "unread", "$"),
+                ("XGROUP", "CREATECONSUMER", "events", "g", "idle"),
+                (
+                    "XREADGROUP",
+                    "GROUP",
+                    "g",
+                    "a",
+                    "COUNT",
+                    entry_count // 50 + 9,
+                    "STREAMS",
+                    "events",
+                    ">",
+                ),
+                ("XCLAIM", "events", "g", "b", 0, "1-1", "IDLE", 7_300_000),
+                ("XDEL", "events", f"{(entry_count - 1) // 3}-0"),
+            ]
+        )
+        expected = read_stream(source)
+        seed = cluster.get_seeds()[0]
+        with cluster.connect_to_primary("events") as primary:
+            for addresses, copy in (
+                ((standalone_valkey, seed), primary),
+                ((seed, valkey_address), destination),
+            ):
+                result = copy_keys(*addresses)
+                assert result.returncode == 0, result.stderr
+                is_equal = read_stream(copy) == expected
+                assert is_equal, addresses
+
+
 def test_redis_cli_imports_a_shop(cluster, standalone_valkey):
     with Connection(standalone_valkey) as source:
         keys = write_shop(source, leaderboard_bytes=2_000_000)

@@ -1,4 +1,4 @@
-"""Laravel's queue and Celery run every job that they have accepted, while their slot moves."""
+"""Queue libraries deliver everything that they have accepted, while their slot moves."""
 
 import subprocess
 import threading
@@ -14,6 +14,8 @@ HASH_TAG = "{jobs}"
 SLOT = compute_slot(HASH_TAG)
 LARAVEL = ["php", CLIENT_DIRECTORY / "laravel.php"]
 CELERY = ["python3.11", CLIENT_DIRECTORY / "celery_app.py"]
+BULLMQ = ["node", CLIENT_DIRECTORY / "bullmq.mjs"]
+SOCKET_IO = ["node", CLIENT_DIRECTORY / "socket_io.mjs"]
 
 
 class JobQueue:
@@ -71,8 +73,9 @@ def start_workers(cluster, command):
         yield queue
 
 
-def test_laravel_loses_no_job(cluster):
-    with start_workers(cluster, LARAVEL) as queue:
+@pytest.mark.parametrize("command", [LARAVEL, BULLMQ], ids=["laravel", "bullmq"])
+def test_no_job_is_lost(cluster, command):
+    with start_workers(cluster, command) as queue:
         with queue.run_process("produce"):
             queue.run_planned_moves()
             cluster.kill_node(queue.get_primary())
@@ -96,3 +99,16 @@ def test_celery_loses_no_job(cluster):
         with queue.run_process("produce"):
             queue.wait_for_progress()
         queue.wait_until_drained()
+
+
+def test_socket_io_streams_adapter_delivers_every_broadcast_in_order(cluster):
+    queue = JobQueue(cluster, SOCKET_IO)
+    with queue.run_process("work"):
+        with queue.run_process("produce"):
+            queue.run_planned_moves()
+            cluster.kill_node(queue.get_primary())
+            queue.wait_for_progress()
+            queue.wait_for_progress()
+        queue.wait_until_drained()
+    # ioredis repeats an XADD whose reply was lost in the crash.
+    assert queue.finished == sorted(queue.finished)

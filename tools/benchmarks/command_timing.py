@@ -14,7 +14,7 @@ from harness.resp import Argument
 
 # (members of a collection, bytes of a string)
 SIZES = ((16, 64), (100_000, 65_536))
-# $member is a random existing member, $rank a random rank and $value a string. The time of
+# $member, $id and $rank are random existing ones, and $value is a string. The time of
 # requests that are separated by semicolons is their sum; they keep the size of a list constant.
 COMMANDS = (
     "SET {k}string $value",
@@ -59,6 +59,26 @@ COMMANDS = (
     "ZRANGE {k}zset 5 14",
     "ZRANGEBYSCORE {k}zset $rank inf LIMIT 0 10",
     "COPY {k}zset {k}copy REPLACE",
+    "XLEN {k}stream",
+    "XRANGE {k}stream $rank + COUNT 10",
+    "XREVRANGE {k}stream + - COUNT 1",
+    "XREAD STREAMS {k}stream 0",
+    "XINFO STREAM {k}stream",
+    "XINFO GROUPS {k}stream",
+    "XINFO CONSUMERS {k}stream g",
+    "XPENDING {k}stream g",
+    "XPENDING {k}stream g $rank + 10 c",
+    "XREADGROUP GROUP g c COUNT 10 STREAMS {k}stream $rank",
+    "XCLAIM {k}stream g c 0 $id",
+    "XAUTOCLAIM {k}stream g c 0 $rank COUNT 10",
+    "XACK {k}stream g 8-1; XCLAIM {k}stream g c 0 8-1 FORCE",
+    "XGROUP SETID {k}stream g $rank; XREADGROUP GROUP g c COUNT 10 STREAMS {k}stream >",
+    "XGROUP CREATE {k}stream h 0; XGROUP DESTROY {k}stream h",
+    "XSETID {k}stream 1000000",
+    "XADD {k}log MAXLEN 100 * field $value",
+    "XADD {k}log * field $value; XTRIM {k}log MAXLEN 0",
+    "DEL {k}log; XADD {k}log 1 field $value; XDEL {k}log 1",
+    "DUMP {k}stream",
 )
 MAX_BATCH_SIZE = 4096
 MIN_SAMPLE_SECONDS = 0.008
@@ -66,7 +86,8 @@ _END_MARKER = b"end-of-batch"
 
 
 def _fill_collections(connection: Connection, member_count: int) -> None:
-    connection.execute_command("DEL", "{k}list")
+    connection.execute_command("DEL", "{k}list", "{k}stream")
+    connection.execute_command("XGROUP", "CREATE", "{k}stream", "g", 0, "MKSTREAM")
     for first in range(0, member_count, 1000):
         ranks = range(first, min(first + 1000, member_count))
         members = [f"member:{rank}" for rank in ranks]
@@ -78,6 +99,10 @@ def _fill_collections(connection: Connection, member_count: int) -> None:
         connection.execute_command("RPUSH", "{k}list", *members)
         connection.execute_command("SADD", "{k}set", *members)
         connection.execute_command("SADD", "{k}other", *members[::2])
+        connection.execute_pipeline(
+            ("XADD", "{k}stream", f"{rank}-1", "field", member) for member, rank in pairs
+        )
+        connection.execute_command("XREADGROUP", "GROUP", "g", "c", "STREAMS", "{k}stream", ">")
 
 
 def read_cpu_nanoseconds(pid: int) -> int:
@@ -159,6 +184,7 @@ def time_commands(
         for member_count, value_size in SIZES:
             choices: dict[str, Sequence[Argument]] = {
                 "$member": [f"member:{rank}" for rank in range(member_count)],
+                "$id": [f"{rank}-1" for rank in range(member_count)],
                 "$rank": range(member_count),
                 "$value": [random.randbytes(value_size)],
             }

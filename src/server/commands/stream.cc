@@ -108,6 +108,9 @@ Task<Status> Stream::WriteEntries(ReplyWriter& reply, KeySelection selection, Di
 }
 
 Task<Result<StreamId>> Stream::ReadEdgeId(Direction direction) const {
+  if (const auto key = GetSpace(StreamSpace::kEntries).FindCachedEndKey(direction)) {
+    co_return DecodeStreamKey(*key);
+  }
   StreamId id;
   const auto take_id = [&](const StreamEntry& entry) {
     id = entry.id;
