@@ -22,6 +22,9 @@ struct DetachedClient final : ClientState {
   }
   bool HasBarrierBefore(WriterGeneration) const override { return false; }
   Task<> WaitForEarlierReplies() override { co_return; }
+  Task<Status> ExecuteObserved(const Command& command, CommandContext& context) override {
+    return command.handler(context);
+  }
 
   std::optional<Refusal> refusal;
 };
