@@ -34,6 +34,13 @@ struct Compaction::Input {
   SectionRange remaining_sections;
 };
 
+// No other task closes a listed segment while a compaction runs.
+struct Compaction::OlderSegment {
+  SegmentHandle segment;
+  // The segment has no section from the worker's current slot up to this one.
+  SlotId next_slot;
+};
+
 // An index entry of an input.
 struct Compaction::Item {
   bool is_put() const { return entry.kind == IndexEntryKind::kPut; }
@@ -76,6 +83,7 @@ struct Compaction::Worker {
   // FindOldestGarbageSequence of the last slot that needed it.
   std::optional<SlotId> garbage_slot;
   uint64_t oldest_garbage_sequence = 0;
+  std::vector<OlderSegment> older_segments;
 };
 
 Compaction::Compaction(KeySpace& space, std::vector<SegmentHandle> inputs)
@@ -126,7 +134,7 @@ Task<Status> Compaction::Run(size_t worker_count) {
 
 Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, SlotRange slots,
                                    uint64_t buffer_bytes) {
-  Worker worker;
+  Worker worker{.older_segments = ListOlderSegments()};
   for (const SegmentHandle segment : segments) {
     const SectionFileRef& file = space_.segments()[segment].content.file;
     worker.inputs.push_back({segment,
@@ -348,18 +356,35 @@ bool Compaction::IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot
   // count: it may be deleted before its flush, which leaves no second tombstone.
   if (is_in_segment) return false;
   if (std::exchange(worker.garbage_slot, slot) != slot) {
-    worker.oldest_garbage_sequence = FindOldestGarbageSequence(slot);
+    worker.oldest_garbage_sequence = FindOldestGarbageSequence(worker, slot);
   }
   return worker.oldest_garbage_sequence <= segments[input].sequence;
 }
 
-uint64_t Compaction::FindOldestGarbageSequence(SlotId slot) const {
-  for (const SegmentHandle handle : space_.segments().listed()) {
-    const ValueSegment& segment = space_.segments()[handle];
-    if (segment.usage.garbage_bytes() > 0 && !segment.content.dropped_slots.Contains(slot) &&
-        segment.content.file->sections().FindSection(slot) && !IsInput(handle)) {
-      return segment.sequence;
-    }
+std::vector<Compaction::OlderSegment> Compaction::ListOlderSegments() const {
+  const SegmentSet& segments = space_.segments();
+  uint64_t max_sequence = 0;
+  for (const SegmentHandle input : inputs_) {
+    max_sequence = std::max(max_sequence, segments[input].sequence);
+  }
+  std::vector<OlderSegment> older_segments;
+  for (const SegmentHandle handle : segments.listed()) {
+    if (segments[handle].sequence > max_sequence) break;
+    if (!IsInput(handle)) older_segments.push_back({.segment = handle});
+  }
+  return older_segments;
+}
+
+// Most segments have no section near `slot`, and searching each for every slot would be a long
+// step.
+uint64_t Compaction::FindOldestGarbageSequence(Worker& worker, SlotId slot) const {
+  for (OlderSegment& older : worker.older_segments) {
+    if (older.next_slot > slot) continue;
+    const ValueSegment& segment = space_.segments()[older.segment];
+    if (segment.usage.garbage_bytes() == 0 || segment.content.dropped_slots.Contains(slot))
+      continue;
+    older.next_slot = segment.content.file->sections().FindLowerBound(slot)->slot;
+    if (older.next_slot == slot) return segment.sequence;
   }
   return UINT64_MAX;
 }

@@ -36,6 +36,7 @@ class Compaction {
  private:
   struct Input;
   struct Item;
+  struct OlderSegment;
   struct Worker;
 
   // `segments` are the inputs that have something to retain. Their read buffers share
@@ -61,8 +62,11 @@ class Compaction {
   Task<Status> RecoverPut(Worker& worker, Item& item);
   bool IsMarkerNeeded(Worker& worker, SegmentHandle input, SlotId slot,
                       const IndexEntry& marker) const;
-  // The lowest sequence number of a surviving segment that may hold a dead record of `slot`.
-  uint64_t FindOldestGarbageSequence(SlotId slot) const;
+  // The surviving segments that are not newer than every input, oldest first.
+  std::vector<OlderSegment> ListOlderSegments() const;
+  // The lowest sequence number of those that may hold a dead record of `slot`. A worker's calls
+  // have increasing slots.
+  uint64_t FindOldestGarbageSequence(Worker& worker, SlotId slot) const;
   bool IsInput(SegmentHandle segment) const;
   Task<Status> FinishOutput(Worker& worker);
 
