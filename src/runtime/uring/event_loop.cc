@@ -48,6 +48,7 @@ void EventLoop::Shutdown() {
 }
 
 void EventLoop::MoveTo(LoopThread& target, std::move_only_function<void()> on_arrival) {
+  read_thread_.ReleaseReads();
   thread_->RemoveLoop(*this);
   ring_.Bind(target.GetRing());
   {

@@ -73,7 +73,8 @@ class EventLoop : public UringRuntime {
   IoRing ring_{*this};
   InputPoller input_;
   UringSocketGroup sockets_;
-  UringFileSystem file_system_{*this, ring_};
+  ReadThread read_thread_{ring_};
+  UringFileSystem file_system_{*this, ring_, read_thread_};
   UringNetwork network_{*this, ring_, sockets_};
   WorkerPool compute_workers_;
   InputTick tick_;

@@ -74,14 +74,22 @@ UnixMillis LoopThread::GetUnixTime() const {
 }
 
 void LoopThread::SubmitDiskOperations() {
-  if (ring_->ReleaseDiskOperations()) ring_->Submit();
+  if (ReleaseDiskOperations()) ring_->Submit();
+}
+
+bool LoopThread::ReleaseDiskOperations() {
+  for (EventLoop* loop : loops_) {
+    send_offload_.RecordOffloadedReads(loop->read_thread_.ReleaseReads());
+    loop->read_thread_.set_active(send_offload_.is_active() && options_.send_thread_count > 0);
+  }
+  return ring_->ReleaseDiskOperations();
 }
 
 void LoopThread::PrepareOperations() {
   PrepareSocketOperations(kSendCountBeforeDisk);
   const auto has_more = [](EventLoop* loop) { return loop->sockets().has_unprepared_operations(); };
   // The kernel dispatches disk requests only at the end of the system call that submits them.
-  if (ring_->ReleaseDiskOperations() && std::ranges::any_of(loops_, has_more)) ring_->Submit();
+  if (ReleaseDiskOperations() && std::ranges::any_of(loops_, has_more)) ring_->Submit();
   PrepareSocketOperations();
 }
 

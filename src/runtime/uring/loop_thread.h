@@ -50,6 +50,8 @@ class LoopThread {
   LoopThread(std::unique_ptr<KernelRing> ring, FileDescriptor event,
              const EventLoopOptions& options);
 
+  // Returns whether the ring has got any.
+  bool ReleaseDiskOperations();
   void PrepareOperations();
   void PrepareSocketOperations(size_t max_socket_count = SIZE_MAX);
   MonotonicTime GetNextDeadline() const;

@@ -7,8 +7,6 @@
 
 namespace pinkv {
 
-// What a send would have cost the thread itself.
-constexpr Duration kSendDuration = 8us;
 // A rise counts sooner than a fall, because a saturated loop builds a backlog.
 constexpr Duration kRisingLoadDuration = 24ms;
 constexpr Duration kFallingLoadDuration = 100ms;
@@ -23,7 +21,7 @@ Duration ReadThreadCpuTime() {
 void SendOffload::Update(MonotonicTime now, Duration cpu_time) {
   const auto window = 1.0 * (now - std::exchange(window_start_, now));
   const double load = (cpu_time - std::exchange(window_start_cpu_time_, cpu_time) +
-                       std::exchange(window_send_count_, 0) * kSendDuration) /
+                       std::exchange(window_saved_time_, 0s)) /
                       window;
   const double weight =
       window / (load > average_load_ ? kRisingLoadDuration : kFallingLoadDuration);

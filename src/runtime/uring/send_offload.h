@@ -24,9 +24,10 @@ class SendOffload {
   bool is_active() const {
     return is_busy_ && 2 * busy_thread_count_.load(std::memory_order_relaxed) <= core_count_;
   }
-  // A fraction of a core, including the sends that were handed over.
+  // A fraction of a core, including the sends and reads that were handed over.
   double average_load() const { return average_load_; }
-  void RecordOffloadedSends(size_t count) { window_send_count_ += count; }
+  void RecordOffloadedSends(size_t count) { window_saved_time_ += count * kSendDuration; }
+  void RecordOffloadedReads(size_t count) { window_saved_time_ += count * kReadDuration; }
   bool IsUpdateDue(MonotonicTime now) const { return now >= window_start_ + kWindow; }
   // `cpu_time` is the thread's total.
   void Update(MonotonicTime now, Duration cpu_time);
@@ -35,6 +36,9 @@ class SendOffload {
 
  private:
   static constexpr Duration kWindow = 8ms;
+  // What each operation would have cost the thread itself.
+  static constexpr Duration kSendDuration = 8us;
+  static constexpr Duration kReadDuration = 5us;
 
   void SetBusy(bool is_busy);
 
@@ -47,7 +51,7 @@ class SendOffload {
   double average_load_ = 0;
   MonotonicTime window_start_;
   Duration window_start_cpu_time_{};
-  size_t window_send_count_ = 0;
+  Duration window_saved_time_{};
 };
 
 }  // namespace pinkv

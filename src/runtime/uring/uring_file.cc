@@ -72,7 +72,7 @@ class ReadOperation final : public CompletionHandler, public PoolAllocated {
       : file_(std::move(file)), offset_(offset), size_(size), permit_(std::move(permit)) {}
 
   void SubmitRemainder() {
-    io_uring_prep_read(file_->context.ring.PrepareDiskOperation(this), file_->descriptor.get(),
+    io_uring_prep_read(file_->context.read_thread.PrepareRead(this), file_->descriptor.get(),
                        buffer_.data() + position_,
                        std::min(buffer_.size() - position_, kMaxTransferBytes),
                        offset_ - padding_ + position_);

@@ -6,6 +6,7 @@
 #include "runtime/pacing/read_limiter.h"
 #include "runtime/posix/posix_file_system.h"
 #include "runtime/uring/io_ring.h"
+#include "runtime/uring/read_thread.h"
 
 namespace pinkv {
 
@@ -13,6 +14,7 @@ namespace pinkv {
 struct UringFileContext {
   Executor& executor;
   IoRing& ring;
+  ReadThread& read_thread;
   WorkerPool& workers;
   CancellationShield& shield;
   ReadLimiter reads{executor};

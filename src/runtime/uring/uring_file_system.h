@@ -7,8 +7,8 @@ namespace pinkv {
 
 class UringFileSystem final : public PosixFileSystem {
  public:
-  UringFileSystem(Runtime& runtime, IoRing& ring)
-      : PosixFileSystem(runtime), context_{runtime, ring, workers(), shield()} {}
+  UringFileSystem(Runtime& runtime, IoRing& ring, ReadThread& read_thread)
+      : PosixFileSystem(runtime), context_{runtime, ring, read_thread, workers(), shield()} {}
 
  private:
   std::unique_ptr<File> MakeFile(OpenedFile file) override {
