@@ -225,7 +225,8 @@ Task<Result<SectionFileRef>> SectionFileWriter::Finish() {
     if (salt() != 0)
       indexes = BuildSaltedIndexCopy(directory_, encoded, std::move(indexes), inner_indexes_);
   };
-  if (directory_.sections.size() > kMaxSectionsPerStep) {
+  if (directory_.sections.size() > kMaxSectionsPerStep ||
+      indexes.size() + inner_indexes_.size() > kBackgroundStepBytes) {
     co_await files_.runtime().RunOnWorker(encode_directory);
   } else {
     encode_directory({});
