@@ -48,6 +48,8 @@ void JobQueue::Submit(std::move_only_function<void()> job) {
     return SubmitToFallbackThread(std::move(job));
   }
   jobs_.push_back(std::move(job));
+  // Otherwise the thread would wake up only to wait for the mutex.
+  lock.unlock();
   job_submitted_.notify_one();
 }
 
