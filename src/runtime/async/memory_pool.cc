@@ -73,6 +73,8 @@ class Arena {
     if (size_class >= heads_.size()) return nullptr;
     if (Node* node = heads_[size_class]) [[likely]] {
       heads_[size_class] = node->next;
+      // A device has written to the free buffers of reads, so no CPU cache has them.
+      __builtin_prefetch(node->next, /*rw=*/1);
       return node;
     }
     const auto size = static_cast<ptrdiff_t>(GetClassSize(size_class));

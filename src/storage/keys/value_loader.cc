@@ -112,6 +112,7 @@ Task<> ValueLoader::RunCompletions() {
     return hedgeable_loads_.front().local_read->start_time + ValueReader::kHedgeDelay;
   };
   while (true) {
+    PrefetchCompletedEntries();
     while (!completed_loads_.empty()) FinishLocalRead(completed_loads_.front());
     while (get_deadline() <= context_.runtime.Now()) {
       Load& load = hedgeable_loads_.front();
@@ -120,6 +121,15 @@ Task<> ValueLoader::RunCompletions() {
     }
     co_await changed_.Wait(get_deadline());
   }
+}
+
+// The entries have left the CPU's caches while the disk worked.
+void ValueLoader::PrefetchCompletedEntries() {
+  completed_lookups_.clear();
+  for (const Load& load : completed_loads_) {
+    completed_lookups_.push_back({load.stored->entry.digest, load.stored->slot});
+  }
+  reader_.space_.tables().PrefetchAll(completed_lookups_);
 }
 
 void ValueLoader::FinishLocalRead(Load& load) {

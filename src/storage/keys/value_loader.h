@@ -67,6 +67,7 @@ class ValueLoader {
   Task<> RunLocalRead(Load& load, FileRange range);
   // Finishes the completed local reads and hedges the late ones. Never returns.
   Task<> RunCompletions();
+  void PrefetchCompletedEntries();
   void FinishLocalRead(Load& load);
   // Makes a task wait for the local read, or for another copy's record.
   void StartHedging(Load& load);
@@ -84,8 +85,9 @@ class ValueLoader {
   std::vector<Load*> free_loads_;
   // Exactly the loads that have a listener.
   absl::flat_hash_map<KeyDigest, Load*> awaited_loads_;
-  IntrusiveList<Load> hedgeable_loads_;  // Their local reads are pending. Oldest first.
-  IntrusiveList<Load> completed_loads_;  // Their local reads have a result.
+  IntrusiveList<Load> hedgeable_loads_;       // Their local reads are pending. Oldest first.
+  IntrusiveList<Load> completed_loads_;       // Their local reads have a result.
+  std::vector<KeyLookup> completed_lookups_;  // Only keeps its capacity.
   size_t local_read_count_ = 0;
   // Is offered to another copy with each load, and replaced only if one accepts it.
   std::shared_ptr<ValueReader::HedgedRead> spare_read_;
