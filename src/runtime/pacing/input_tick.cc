@@ -28,7 +28,6 @@ constexpr Duration kMinTrialDelay = 60ms;
 constexpr Duration kMaxTrialDelay = 2s;
 
 constexpr double kMinHighLoad = 0.75;
-// Below the load that starts send threads, which cost more than the doubled interval does.
 constexpr double kMinDoublingLoad = 0.85;
 constexpr Duration kDoublingDuration = 500ms;
 
@@ -39,7 +38,9 @@ bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   if (is_active_ && now < next_time()) return false;
   if (is_active_ && now > next_time_ + interval_ / 4) ++window_late_tick_count_;
   interval_ = thread_load_ >= kMinHighLoad ? base_interval_ * 3 / 2 : base_interval_;
-  if (now < doubling_end_ || thread_load_ >= kMinDoublingLoad) interval_ = 2 * base_interval_;
+  if (now < doubling_end_ || (thread_load_ >= kMinDoublingLoad && !uses_io_threads_)) {
+    interval_ = 2 * base_interval_;
+  }
   UpdateMode();
   last_time_ = now;
   // After a late turn, the next multiple may be so near that its tick would be almost empty.

@@ -30,8 +30,12 @@ class InputTick {
   void RecordRequests(uint64_t count) { window_request_count_ += count; }
   // Doubles the interval for a short time if it is below `interval`. The caller repeats the call.
   void RequestMinInterval(MonotonicTime now, Duration interval);
-  // A thread near saturation gets a longer interval, in which more requests share a packet.
-  void set_thread_load(double load) { thread_load_ = load; }
+  // A thread near saturation gets a longer interval, in which more requests share a packet. The
+  // longest one is for a thread that cannot hand its I/O to others.
+  void SetThreadLoad(double load, bool uses_io_threads) {
+    thread_load_ = load;
+    uses_io_threads_ = uses_io_threads;
+  }
   // Postpones the next tick while the result exists, by one interval at most. A saturated loop then
   // finishes each tick's requests before it starts others, which keeps its turns short.
   [[nodiscard]] Hold HoldInput();
@@ -70,6 +74,7 @@ class InputTick {
   MonotonicTime next_time_;
   int hold_count_ = 0;
   double thread_load_ = 0;
+  bool uses_io_threads_ = false;
 
   MonotonicTime window_start_;
   uint64_t window_request_count_ = 0;

@@ -35,7 +35,7 @@ LoopThread::LoopThread(std::unique_ptr<KernelRing> ring, FileDescriptor event,
       ring_(std::move(ring)),
       mailbox_(*ring_, std::move(event)),
       wakeups_(options.wakeup_interval),
-      send_offload_(options.min_offload_load, options.core_count) {}
+      io_offload_(options.min_offload_load, options.core_count) {}
 
 void LoopThread::RunUntil(const std::function<bool()>& condition) {
   PINKV_CHECK(!is_running_ && !is_shut_down_);
@@ -79,8 +79,8 @@ void LoopThread::SubmitDiskOperations() {
 
 bool LoopThread::ReleaseDiskOperations() {
   for (EventLoop* loop : loops_) {
-    send_offload_.RecordOffloadedReads(loop->read_thread_.ReleaseReads());
-    loop->read_thread_.set_active(send_offload_.is_active() && options_.send_thread_count > 0);
+    io_offload_.RecordOffloadedReads(loop->read_thread_.ReleaseReads());
+    loop->read_thread_.set_active(UsesIoThreads());
   }
   return ring_->ReleaseDiskOperations();
 }
@@ -95,8 +95,8 @@ void LoopThread::PrepareOperations() {
 
 void LoopThread::PrepareSocketOperations(size_t max_socket_count) {
   for (EventLoop* loop : loops_) {
-    send_offload_.RecordOffloadedSends(
-        loop->sockets().PrepareOperations(max_socket_count, send_offload_.is_active()));
+    io_offload_.RecordOffloadedSends(
+        loop->sockets().PrepareOperations(max_socket_count, io_offload_.offloads_sends()));
   }
 }
 
@@ -142,9 +142,11 @@ void LoopThread::CollectCompletions() {
   mailbox_.RunPostedFunctions();
   now_ = MonotonicTime::clock::now();
   wakeups_.RecordTurn(now_, count);
-  if (!loops_.empty() && send_offload_.IsUpdateDue(now_)) {
-    send_offload_.Update(now_, ReadThreadCpuTime());
-    for (EventLoop* loop : loops_) loop->tick_.set_thread_load(send_offload_.average_load());
+  if (!loops_.empty() && io_offload_.IsUpdateDue(now_)) {
+    io_offload_.Update(now_, ReadThreadCpuTime());
+    for (EventLoop* loop : loops_) {
+      loop->tick_.SetThreadLoad(io_offload_.average_load(), UsesIoThreads());
+    }
   }
   // The process may have been paused since the last poll. What arrived before `now_` must be
   // delivered before a timer expires.

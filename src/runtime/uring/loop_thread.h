@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "runtime/pacing/wakeup_limiter.h"
+#include "runtime/uring/io_offload.h"
 #include "runtime/uring/io_ring.h"
-#include "runtime/uring/send_offload.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace pinkv {
@@ -31,7 +31,7 @@ class LoopThread {
   void AddLoop(EventLoop& loop) { loops_.push_back(&loop); }
   void RemoveLoop(EventLoop& loop) {
     std::erase(loops_, &loop);
-    if (loops_.empty()) send_offload_.Reset();
+    if (loops_.empty()) io_offload_.Reset();
   }
   std::span<EventLoop* const> loops() const { return loops_; }
 
@@ -50,6 +50,9 @@ class LoopThread {
   LoopThread(std::unique_ptr<KernelRing> ring, FileDescriptor event,
              const EventLoopOptions& options);
 
+  bool UsesIoThreads() const {
+    return options_.send_thread_count > 0 && io_offload_.offloads_reads();
+  }
   // Returns whether the ring has got any.
   bool ReleaseDiskOperations();
   void PrepareOperations();
@@ -65,7 +68,7 @@ class LoopThread {
   std::unique_ptr<KernelRing> ring_;
   Mailbox mailbox_;
   WakeupLimiter wakeups_;
-  SendOffload send_offload_;
+  IoOffload io_offload_;
   std::vector<EventLoop*> loops_;
 
   std::thread::id thread_id_;

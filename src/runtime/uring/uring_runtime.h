@@ -16,7 +16,8 @@ struct EventLoopOptions {
   Duration tick_interval = 0s;  // See InputTick.
   // While the loop is busy, no I/O wakes it more often. For load generators: see WakeupLimiter.
   Duration wakeup_interval = 0s;
-  // Threads that send for each loop, and the arguments of the SendOffload that activates them.
+  // Threads that send for each loop, and the arguments of the IoOffload that activates them. With
+  // any, a loop also has a ReadThread.
   unsigned send_thread_count = 0;
   double min_offload_load = 0.92;
   size_t core_count = SIZE_MAX;

@@ -26,7 +26,7 @@ struct NodeConfiguration {
   EtcdCredentials etcd_credentials;
   size_t thread_count = 0;         // 0 means one per core.
   Duration wakeup_interval = 2ms;  // Of the InputTick.
-  size_t send_thread_count = 3;    // Per event loop. See SendOffload.
+  size_t send_thread_count = 3;    // Per event loop. See IoOffload.
   LogLevel log_level = LogLevel::kInfo;
   // The text of each setting that the file or a flag has assigned.
   std::map<std::string, std::string> assigned_values;

@@ -109,17 +109,20 @@ TEST_F(InputTickTest, HoldPostponesTheTickByOneIntervalAtMost) {
   EXPECT_TRUE(tick.StartTurn(regular_time, 0s));
 }
 
-TEST_F(InputTickTest, IntervalDoublesBeforeSendThreadsStart) {
-  tick.set_thread_load(0.88);
+TEST_F(InputTickTest, IntervalDoublesNearSaturationWithoutIoThreads) {
+  tick.SetThreadLoad(0.88, /*uses_io_threads=*/false);
   RunOpenLoop(1s, 20'000);
   EXPECT_EQ(tick.interval(), 4ms);
+  tick.SetThreadLoad(1.2, /*uses_io_threads=*/true);
+  RunOpenLoop(10ms, 20'000);
+  EXPECT_EQ(tick.interval(), 3ms);
 }
 
 TEST_F(InputTickTest, IntervalGrowsByHalfUnderHighLoad) {
-  tick.set_thread_load(0.8);
+  tick.SetThreadLoad(0.8, /*uses_io_threads=*/false);
   RunOpenLoop(1s, 20'000);
   EXPECT_EQ(tick.interval(), 3ms);
-  tick.set_thread_load(0.6);
+  tick.SetThreadLoad(0.6, /*uses_io_threads=*/false);
   RunOpenLoop(10ms, 20'000);
   EXPECT_EQ(tick.interval(), kInterval);
 }

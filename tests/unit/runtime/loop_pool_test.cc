@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "runtime/async/combinators.h"
 #include "runtime/async/task_scope.h"
 #include "unit/result_support.h"
 #include "unit/temporary_directory.h"
@@ -31,7 +32,8 @@ std::string MakePattern(size_t offset, size_t size) {
 
 class LoopPoolTest : public testing::Test {
  protected:
-  LoopPoolTest() {
+  explicit LoopPoolTest(const EventLoopOptions& options = {.tick_interval = 2ms})
+      : pool_(Unwrap(LoopPool::Create(kLoopCount, kThreadCount, options))) {
     for (size_t index = 0; index < kLoopCount; ++index) {
       scopes_.push_back(std::make_unique<TaskScope>(GetLoop(index)));
     }
@@ -81,8 +83,7 @@ class LoopPoolTest : public testing::Test {
     promise.set_value();
   }
 
-  std::unique_ptr<LoopPool> pool_ =
-      Unwrap(LoopPool::Create(kLoopCount, kThreadCount, {.tick_interval = 2ms}));
+  std::unique_ptr<LoopPool> pool_;
   std::vector<std::unique_ptr<TaskScope>> scopes_;
   std::vector<std::jthread> threads_;
 };
@@ -244,6 +245,37 @@ TEST_F(LoopPoolTest, BusyLoopsSpreadAndIdleLoopsPack) {
   };
   run_until_thread_count(kThreadCount, /*is_busy=*/true);
   run_until_thread_count(1, /*is_busy=*/false);
+}
+
+class OffloadingLoopPoolTest : public LoopPoolTest {
+ protected:
+  OffloadingLoopPoolTest() : LoopPoolTest({.send_thread_count = 1, .min_offload_load = 0}) {}
+};
+
+TEST_F(OffloadingLoopPoolTest, BurstsOfReadsSurviveMovesAndCancellation) {
+  constexpr size_t kReadBytes = 1000;
+  constexpr size_t kReadCount = 32;
+  const TemporaryDirectory directory;
+  const std::jthread moves = StartRandomMoves();
+  StartTask(0, [&](Runtime& runtime) -> Task<> {
+    const std::unique_ptr<File> file = Unwrap(
+        co_await runtime.file_system().OpenFile(directory.path() + "/file", OpenMode::kCreateNew));
+    const Buffer content = Buffer::CopyPadded(MakePattern(0, kReadCount * kReadBytes));
+    EXPECT_TRUE(co_await file->Write(0, content, WriteMode::kUnsynced));
+    const auto check_read = [&](size_t index) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file->Read(index * kReadBytes, kReadBytes));
+      EXPECT_EQ(bytes.view(), MakePattern(index * kReadBytes, kReadBytes));
+      co_return {};
+    };
+    const auto read_burst = [&] {
+      return RunConcurrently(runtime, kReadCount, kReadCount, check_read);
+    };
+    for (int round = 0; round < 200; ++round) {
+      EXPECT_TRUE(co_await read_burst());
+      // The reads of the last round are still pending when the pool stops.
+      std::ignore = co_await WithTimeout(runtime, 1us, read_burst());
+    }
+  }).get();
 }
 
 }  // namespace

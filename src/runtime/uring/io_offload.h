@@ -1,7 +1,7 @@
-// Decides whether a thread hands its client replies to send threads. Sending takes up to half of a
-// saturated loop. Another thread needs more CPU time for it, so that happens only while the loop
-// would otherwise be nearly saturated, and the process has cores to spare.
-// See journal/send-threads.md.
+// Decides whether a thread hands its disk reads and client replies to other threads. They take more
+// than a third of a saturated loop. Another thread needs more CPU time for them, so that happens
+// only while the loop would otherwise be nearly saturated, and the process has cores to spare. The
+// reads cost less to hand over, and go first. See journal/saturated-loop.md.
 #pragma once
 
 #include <atomic>
@@ -13,15 +13,17 @@ namespace pinkv {
 
 Duration ReadThreadCpuTime();
 
-class SendOffload {
+class IoOffload {
  public:
-  // It starts once the thread's load, as a fraction of a core, reaches `min_load`.
-  SendOffload(double min_load, size_t core_count) : min_load_(min_load), core_count_(core_count) {}
-  SendOffload(const SendOffload&) = delete;
-  SendOffload& operator=(const SendOffload&) = delete;
-  ~SendOffload() { Reset(); }
+  // Sends are handed over once the thread's load, as a fraction of a core, reaches `min_load`, and
+  // reads somewhat earlier.
+  IoOffload(double min_load, size_t core_count) : min_load_(min_load), core_count_(core_count) {}
+  IoOffload(const IoOffload&) = delete;
+  IoOffload& operator=(const IoOffload&) = delete;
+  ~IoOffload() { Reset(); }
 
-  bool is_active() const {
+  bool offloads_sends() const { return is_saturated_ && offloads_reads(); }
+  bool offloads_reads() const {
     return is_busy_ && 2 * busy_thread_count_.load(std::memory_order_relaxed) <= core_count_;
   }
   // A fraction of a core, including the sends and reads that were handed over.
@@ -48,6 +50,7 @@ class SendOffload {
   const double min_load_;
   const size_t core_count_;
   bool is_busy_ = false;
+  bool is_saturated_ = false;
   double average_load_ = 0;
   MonotonicTime window_start_;
   Duration window_start_cpu_time_{};

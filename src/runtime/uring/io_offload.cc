@@ -1,4 +1,4 @@
-#include "runtime/uring/send_offload.h"
+#include "runtime/uring/io_offload.h"
 
 #include <algorithm>
 #include <cmath>
@@ -11,6 +11,8 @@ namespace pinkv {
 constexpr Duration kRisingLoadDuration = 24ms;
 constexpr Duration kFallingLoadDuration = 100ms;
 constexpr double kHysteresis = 0.05;
+// Reads are handed over at this much less load than sends.
+constexpr double kReadLoadMargin = 0.17;
 
 Duration ReadThreadCpuTime() {
   timespec time{};
@@ -18,7 +20,7 @@ Duration ReadThreadCpuTime() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-void SendOffload::Update(MonotonicTime now, Duration cpu_time) {
+void IoOffload::Update(MonotonicTime now, Duration cpu_time) {
   const auto window = 1.0 * (now - std::exchange(window_start_, now));
   const double load = (cpu_time - std::exchange(window_start_cpu_time_, cpu_time) +
                        std::exchange(window_saved_time_, 0s)) /
@@ -26,10 +28,11 @@ void SendOffload::Update(MonotonicTime now, Duration cpu_time) {
   const double weight =
       window / (load > average_load_ ? kRisingLoadDuration : kFallingLoadDuration);
   average_load_ = std::lerp(average_load_, load, std::min(weight, 1.0));
-  SetBusy(average_load_ >= min_load_ - (is_busy_ ? kHysteresis : 0));
+  is_saturated_ = average_load_ >= min_load_ - (is_saturated_ ? kHysteresis : 0);
+  SetBusy(average_load_ >= min_load_ - kReadLoadMargin - (is_busy_ ? kHysteresis : 0));
 }
 
-void SendOffload::SetBusy(bool is_busy) {
+void IoOffload::SetBusy(bool is_busy) {
   if (std::exchange(is_busy_, is_busy) == is_busy) return;
   is_busy ? ++busy_thread_count_ : --busy_thread_count_;
 }
