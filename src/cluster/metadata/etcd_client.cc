@@ -22,6 +22,7 @@ constexpr size_t kMaxIdleConnections = 4;
 constexpr Duration kMaxConnectionAge = 10s;
 // With its default settings, etcd replaces a silent leader in 1 to 2 s.
 constexpr int kMaxProbeCount = 8;
+constexpr std::string_view kTransactionPath = "/v3/kv/txn";
 
 // Each revision of etcd has an event, so a gap is a lost event or a write outside the prefix. A
 // later response with several revisions was read from the history, which a compaction may have cut
@@ -60,7 +61,7 @@ EtcdClient::EtcdClient(Runtime& runtime, std::vector<Endpoint> endpoints, EtcdTi
                        EtcdCredentials credentials)
     : runtime_(runtime),
       endpoints_(std::move(endpoints)),
-      timeouts_(timeouts),
+      timeouts_(std::move(timeouts)),
       credentials_(std::move(credentials)) {}
 
 EtcdClient::~EtcdClient() = default;
@@ -80,12 +81,12 @@ Task<Result<Revision>> EtcdClient::Commit(MetadataTransaction transaction) {
   // A transaction that is sent or forwarded to a silent member costs the whole request timeout.
   if (endpoints_.size() > 1 && !transaction.writes.empty() &&
       last_response_time_ != MonotonicTime{} &&
-      runtime_.Now() - last_response_time_ > timeouts_.probe) {
+      runtime_.Now() - last_response_time_ > ExtendReadTimeout(timeouts_.probe)) {
     (void)co_await ProbeMembers(transaction.writes.front().key);
   }
   const std::string request = EncodeTransactionRequest(transaction);
   CO_ASSIGN_OR_RETURN(const std::optional<Revision> revision,
-                      co_await SendRequest("/v3/kv/txn", request, DecodeTransactionResponse,
+                      co_await SendRequest(kTransactionPath, request, DecodeTransactionResponse,
                                            /*max_attempt_count=*/1));
   has_unconfirmed_commit_ = false;
   if (!revision) co_return MakeError(ErrorCode::kConflict, "a record in etcd has changed");
@@ -114,7 +115,8 @@ Task<Result<std::vector<std::string>>> EtcdClient::ListAlarms() {
 Task<Result<std::vector<std::string>>> EtcdClient::FetchHealthAlarms() {
   CO_ASSIGN_OR_RETURN(const auto connection, co_await AcquireConnection());
   connection->SendGet("/health");
-  const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
+  const auto body = co_await WithTimeout(runtime_, ExtendReadTimeout(timeouts_.request),
+                                         connection->ReceiveBody());
   if (body) co_return std::vector<std::string>();
   if (auto alarm = DecodeHealthAlarm(connection->error_body()))
     co_return std::vector{std::move(*alarm)};
@@ -145,7 +147,7 @@ Task<Result<std::unique_ptr<HttpConnection>>> EtcdClient::AcquireConnection() {
   Error error;
   for (size_t attempt = 0; attempt < endpoints_.size(); ++attempt) {
     const Endpoint endpoint = endpoints_.front();
-    auto socket = co_await WithTimeout(runtime_, timeouts_.connect,
+    auto socket = co_await WithTimeout(runtime_, ExtendReadTimeout(timeouts_.connect),
                                        ConnectSocket(runtime_, endpoint, credentials_.tls));
     if (socket) co_return std::make_unique<HttpConnection>(runtime_, endpoint, std::move(*socket));
     error = RecordFailure(endpoint, socket.error());
@@ -158,12 +160,22 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
                                                     std::string_view path, std::string_view request,
                                                     std::string_view token,
                                                     Result<Response> (*decode)(std::string_view)) {
+  const bool is_transaction = path == kTransactionPath;
+  EtcdLatency& latency =
+      is_transaction ? timeouts_.latencies->transactions : timeouts_.latencies->reads;
+  const MonotonicTime start_time = runtime_.Now();
+  const Duration timeout = latency.ExtendTimeout(start_time, ExtendReadTimeout(timeouts_.request));
   connection->SendPost(path, request, token);
-  const auto body = co_await WithTimeout(runtime_, timeouts_.request, connection->ReceiveBody());
+  const auto body = co_await WithTimeout(runtime_, timeout, connection->ReceiveBody());
+  if (body) latency.AddSample(runtime_.Now(), std::min(runtime_.Now() - start_time, timeout));
   Result<Response> response = body ? decode(*body) : std::unexpected(body.error());
   if (!response) {
     Error error = RecordFailure(connection->endpoint(), response.error());
     if (IsTokenRejected(response.error())) error.code = response.error().code;
+    TaskScope& scope = is_transaction ? late_transaction_scope_ : late_read_scope_;
+    if (error.code == ErrorCode::kTimeout && scope.empty()) {
+      scope.Spawn(AwaitLateResponse(std::move(connection), latency, timeout));
+    }
     co_return std::unexpected(std::move(error));
   }
   last_response_time_ = runtime_.Now();
@@ -171,6 +183,18 @@ Task<Result<Response>> EtcdClient::ExchangeMessages(std::unique_ptr<HttpConnecti
     idle_connections_.push_back(std::move(connection));
   }
   co_return response;
+}
+
+// The sample is `timeout` and not the latency, so one long pause of etcd only doubles the timeout.
+Task<> EtcdClient::AwaitLateResponse(std::unique_ptr<HttpConnection> connection,
+                                     EtcdLatency& latency, Duration timeout) {
+  if (co_await WithTimeout(runtime_, kMaxEtcdTimeout - timeout, connection->ReceiveBody())) {
+    latency.AddSample(runtime_.Now(), timeout);
+  }
+}
+
+Duration EtcdClient::ExtendReadTimeout(Duration minimum) const {
+  return timeouts_.latencies->reads.ExtendTimeout(runtime_.Now(), minimum);
 }
 
 // An operator may still grant a permission, so most callers retry a denial like any other failure.
@@ -202,7 +226,7 @@ Task<Result<MetadataSnapshot>> EtcdClient::ProbeMembers(std::string key) {
   for (int attempt = 1;; ++attempt) {
     const Endpoint endpoint = endpoints_.front();
     auto snapshot = co_await WithTimeout(
-        runtime_, timeouts_.probe,
+        runtime_, ExtendReadTimeout(timeouts_.probe),
         SendRequest("/v3/kv/range", request, DecodeRangeResponse, /*max_attempt_count=*/1));
     // Authentication may take longer than the probe timeout.
     if (snapshot || !login_.FindToken()) co_return snapshot;
@@ -233,8 +257,8 @@ Task<Status> EtcdClient::StreamChanges(
   Revision probed_revision = revision;
   bool is_first_response = true;
   while (true) {
-    const auto line =
-        co_await WithTimeout(runtime_, timeouts_.watch_silence, connection->ReceiveLine());
+    const auto line = co_await WithTimeout(runtime_, ExtendReadTimeout(timeouts_.watch_silence),
+                                           connection->ReceiveLine());
     if (!line && line.error().code == ErrorCode::kTimeout) {
       if (probed_revision > revision) co_return {};
       CO_ASSIGN_OR_RETURN(probed_revision, co_await ReadCurrentRevision(prefix));

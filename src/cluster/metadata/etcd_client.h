@@ -49,6 +49,10 @@ class EtcdClient final : public MetadataStore {
                                           std::string_view path, std::string_view request,
                                           std::string_view token,
                                           Result<Response> (*decode)(std::string_view));
+  // Measures the latency of a request that has timed out. Its result is discarded.
+  Task<> AwaitLateResponse(std::unique_ptr<HttpConnection> connection, EtcdLatency& latency,
+                           Duration timeout);
+  Duration ExtendReadTimeout(Duration minimum) const;
   // Tries up to `max_attempt_count` endpoints. The first rejection of the token does not count.
   template <typename Response>
   Task<Result<Response>> SendRequest(std::string_view path, std::string_view request,
@@ -81,6 +85,8 @@ class EtcdClient final : public MetadataStore {
   MonotonicTime last_response_time_;
   bool has_unconfirmed_commit_ = false;
   Status status_permission_;  // Some versions of etcd show a member's status only to root.
+  TaskScope late_read_scope_{runtime_};
+  TaskScope late_transaction_scope_{runtime_};
 };
 
 }  // namespace pinkv

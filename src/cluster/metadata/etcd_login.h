@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/metadata/etcd_latency.h"
 #include "runtime/async/runtime.h"
 #include "runtime/async/task_scope.h"
 #include "runtime/security/secret.h"
@@ -33,6 +34,7 @@ struct EtcdCredentials {
   std::shared_ptr<EtcdLoginState> login_state = std::make_shared<EtcdLoginState>();
 };
 
+// Each is a minimum, which grows while etcd is slow. Copies share what they have measured.
 struct EtcdTimeouts {
   Duration connect = 1s;
   Duration request = 2s;
@@ -41,6 +43,7 @@ struct EtcdTimeouts {
   // Limits each read that looks for a working member. A transaction is preceded by such a read if
   // the last response is older than this, which holds whenever a failover starts.
   Duration probe = 300ms;
+  std::shared_ptr<EtcdLatencies> latencies = std::make_shared<EtcdLatencies>();
 };
 
 // The token has expired, or predates a change of the users or the enabling of authentication.

@@ -32,7 +32,8 @@ class HttpConnection {
     SendRequest("POST", path, body, token);
   }
   void SendGet(std::string_view path) { SendRequest("GET", path, /*body=*/"", /*token=*/""); }
-  // Waits for the whole response. A status other than 200 is an error.
+  // Waits for the whole response. A status other than 200 is an error. Cancelling it loses no
+  // bytes.
   Task<Result<std::string>> ReceiveBody();
   // What has arrived of the body, after ReceiveBody has failed.
   std::string_view error_body() const { return parser_->get().body(); }

@@ -54,7 +54,8 @@ struct MetadataTransaction {
   std::optional<Condition> minimum_revision{};
 };
 
-// Reads are linearizable. Calls may overlap, and each except Watch ends within a few seconds.
+// Reads are linearizable. Calls may overlap, and each except Watch ends within a few seconds,
+// unless etcd has recently answered more slowly.
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;

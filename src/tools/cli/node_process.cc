@@ -226,11 +226,12 @@ Status StartAndRunNode(const NodeFlags& flags) {
   ASSIGN_OR_RETURN(const auto loops, LoopPool::Create(loop_count, thread_count, loop_options));
   // A failover may need a member that the node has not used yet.
   for (const Endpoint& member : configuration.etcd_endpoints) PrefetchHostAddresses(member.host);
+  const EtcdTimeouts etcd_timeouts;
   Node node(options, loops->runtimes(), [&](Runtime& runtime) {
     // Otherwise the first member would serve the watches of all nodes.
     std::vector<Endpoint> endpoints = configuration.etcd_endpoints;
     std::swap(endpoints.front(), endpoints[runtime.GetRandom() % endpoints.size()]);
-    return std::make_unique<EtcdClient>(runtime, std::move(endpoints), EtcdTimeouts{},
+    return std::make_unique<EtcdClient>(runtime, std::move(endpoints), etcd_timeouts,
                                         configuration.etcd_credentials);
   });
   const std::jthread memory_sampler = StartMemorySampler(

@@ -19,7 +19,8 @@ class EtcdClientTest : public testing::Test {
  protected:
   explicit EtcdClientTest(size_t member_count = 1,
                           EtcdTimeouts timeouts = {.connect = 30s, .request = 30s})
-      : etcd_(*runtime_, member_count), client_(*runtime_, etcd_.GetEndpoints(), timeouts) {}
+      : etcd_(*runtime_, member_count),
+        client_(*runtime_, etcd_.GetEndpoints(), std::move(timeouts)) {}
 
   void SetUp() override { ASSERT_TRUE(WaitUntilReadable()); }
 

@@ -47,6 +47,7 @@ class EtcdFaultsTest : public testing::Test {
       const std::string response = respond_(requests_.emplace_back(socket->input()));
       socket->Consume(socket->input().size());
       if (response.empty()) co_return;
+      co_await server_.Sleep(delay_);
       for (const char& byte : response) {
         socket->Send({&byte, 1});
         co_await server_.Sleep(1ms);
@@ -59,6 +60,7 @@ class EtcdFaultsTest : public testing::Test {
   SimulatedMachine& machine_ = simulation_.AddMachine("node");
   EtcdClient client_{machine_, {{"etcd", 1}, {"etcd", 2}}};
   std::function<std::string(const std::string&)> respond_;
+  Duration delay_{};  // Of each response.
   std::vector<std::string> requests_;
   TaskScope scope_{server_};
 };
@@ -99,6 +101,47 @@ TEST_F(EtcdFaultsTest, ATransactionAvoidsAMemberThatBecameSilentWhileTheClientWa
   SpawnedTask<Result<Revision>> commit(machine_, client_.Commit({{}, {{"key", "value"}}}));
   ASSERT_TRUE(simulation_.RunUntil([&] { return commit.is_finished(); }, 600ms));
   EXPECT_EQ(commit.TakeResult().value_or(0), 7);
+}
+
+// Bug 331.
+TEST_F(EtcdFaultsTest, TimeoutsGrowUntilASlowEtcdAnswersInTimeAndShrinkAfterwards) {
+  respond_ = [](const std::string& /*request*/) {
+    return MakeResponse(R"({"header":{"revision":"7"},"succeeded":true})");
+  };
+  const auto count_attempts = [&](const auto& call) {
+    int count = 1;
+    while (count < 10 && !simulation_.RunTask(machine_, call(), 5min)) ++count;
+    return count;
+  };
+  const auto commit = [&] { return client_.Commit({{}, {{"key", "value"}}}); };
+  const auto read = [&] { return client_.Get("key"); };
+  delay_ = 5s;
+  EXPECT_LE(count_attempts(read), 4);
+  EXPECT_EQ(count_attempts(commit), 1);
+  EXPECT_EQ(count_attempts(read), 1);
+
+  delay_ = {};
+  simulation_.RunFor(61s);
+  delay_ = 1h;
+  const MonotonicTime start_time = machine_.Now();
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(simulation_.RunTask(machine_, read()));
+  // Each read tries both members, and silence raises no timeout.
+  EXPECT_LT(machine_.Now() - start_time, 10 * 2 * 2100ms);
+}
+
+TEST_F(EtcdFaultsTest, SlowTransactionsRaiseOnlyTheirOwnTimeout) {
+  respond_ = [&](const std::string& request) {
+    delay_ = request.contains("/v3/kv/txn") ? 3s : 0s;
+    return MakeResponse(R"({"header":{"revision":"7"},"succeeded":true})");
+  };
+  EXPECT_FALSE(simulation_.RunTask(machine_, client_.Commit({{}, {{"key", "value"}}})));
+  simulation_.RunFor(2s);
+  EXPECT_TRUE(simulation_.RunTask(machine_, client_.Commit({{}, {{"key", "value"}}})));
+
+  respond_ = [](const std::string& /*request*/) { return std::string(kStreamHeader); };
+  const MonotonicTime start_time = machine_.Now();
+  EXPECT_FALSE(simulation_.RunTask(machine_, client_.Get("key")));
+  EXPECT_LT(machine_.Now() - start_time, 2 * 2100ms);
 }
 
 TEST_F(EtcdFaultsTest, AWatchLeavesASilentMemberAfterOneProbe) {
