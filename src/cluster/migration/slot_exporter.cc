@@ -31,7 +31,19 @@ SlotSet LimitRunRanges(const SlotSet& slots) {
   return slots & SlotSet(SlotId{0}, slots.ranges()[kMaxRunRangeCount - 1].last);
 }
 
-Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
+SlotSet LimitRunBytes(const SlotSet& slots, std::span<const uint64_t> slot_bytes,
+                      uint64_t mean_bytes) {
+  const std::vector<SlotId> ids = slots.ToVector();
+  uint64_t run_bytes = 0;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    run_bytes += std::max(slot_bytes[ids[index].value], mean_bytes);
+    if (index > 0 && run_bytes > kTargetRunBytes) return slots & SlotSet(SlotId{0}, ids[index - 1]);
+  }
+  return slots;
+}
+
+Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots,
+                                            std::span<const uint64_t> slot_bytes) const {
   RETURN_IF_ERROR(log_.CheckPrimary());
   Store& store = log_.context().store;
   const SlotSet exportable = slots & store.owned_slots() & log_.pending().owned_slots;
@@ -39,15 +51,15 @@ Result<ExportPlan> SlotExporter::PlanExport(const SlotSet& slots) const {
     return MakeError(ErrorCode::kConflict, "shard {} owns none of the slots {}",
                      log_.context().shard, slots.ToString());
   }
-  const uint64_t bytes_per_slot = store.GetStatistics().disk_bytes / store.owned_slots().size() + 1;
-  const size_t slot_count =
-      std::clamp<size_t>(kTargetRunBytes / bytes_per_slot, 1, exportable.size());
-  const SlotId last = exportable.ToVector()[slot_count - 1];
-  return ExportPlan{LimitRunRanges(exportable & SlotSet(SlotId{0}, last)), store.applied().address};
+  const uint64_t mean_bytes = store.GetStatistics().disk_bytes / store.owned_slots().size();
+  return ExportPlan{LimitRunRanges(LimitRunBytes(exportable, slot_bytes, mean_bytes)),
+                    store.applied().address};
 }
 
 Task<> SlotExporter::Answer(PlanExportRequest request, std::unique_ptr<PeerConnection> connection) {
-  const Result<ExportPlan> plan = PlanExport(request.slots);
+  const std::vector<uint64_t> slot_bytes = co_await MeasureSlotBytes(
+      log_.context().runtime, log_.context().store.leases().current_checkpoint().files);
+  const Result<ExportPlan> plan = PlanExport(request.slots, slot_bytes);
   const auto options = Decode<PacingOptions>(connection->payload());
   if (plan && options && options->write_rate_limit) {
     log_.context().runtime.ReachProbe("migration.writes_limited");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "cluster/migration/messages.h"
 #include "cluster/migration/ownership_log.h"
@@ -15,6 +16,10 @@ HandoffOutcome MakeHandoffOutcome(const Store& store, std::optional<uint64_t> ge
 
 // The first ranges of `slots`, as many as one run may have.
 SlotSet LimitRunRanges(const SlotSet& slots);
+// The first of `slots` that fit one run, and at least one. `slot_bytes` is indexed by slot. It
+// omits the log, so each slot counts as at least `mean_bytes`.
+SlotSet LimitRunBytes(const SlotSet& slots, std::span<const uint64_t> slot_bytes,
+                      uint64_t mean_bytes);
 
 class SlotExporter {
  public:
@@ -32,7 +37,7 @@ class SlotExporter {
   Task<> ServeTail(TailRequest request, bool accepts_uncommitted, PeerConnection& connection);
   Task<> Answer(HandoffOutcomeRequest request, std::unique_ptr<PeerConnection> connection);
   Task<> Answer(ImportStateRequest request, std::unique_ptr<PeerConnection> connection);
-  Result<ExportPlan> PlanExport(const SlotSet& slots) const;
+  Result<ExportPlan> PlanExport(const SlotSet& slots, std::span<const uint64_t> slot_bytes) const;
   Task<Result<HandoffOutcome>> Decide(ImportId id);
 
   OwnershipLog& log_;
