@@ -193,6 +193,10 @@ def test_full_index_memory_refuses_only_growth(start_cluster):
     cluster = start_cluster(node_count=6, memory="64MiB")
     connection = cluster.connect_to_primary("a")
     assert "memory limit" in write_until_refused(connection, b"v")
+    # Such a deadline does not fit in the key's index entry.
+    with pytest.raises(ReplyError, match="memory limit"):
+        connection.execute_command("EXPIRE", "{a}1", 9_999_999_999)
+    assert connection.execute_command("EXPIRE", "{a}1", 99_999_999) == 1
     check_reads_deletes_and_migration(cluster, connection, b"v")
 
 

@@ -418,7 +418,10 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   std::optional<KeyInfo> info = FindState(key.digest);
   PINKV_CHECK(info || entry_.is_aborted, "SetExpiry requires an existing key");
   if (!info) return;
+  const bool was_inline = FitsInEntry(*info);
   info->expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, expiry);
+  // A deadline after the year 2109 triples the key's memory.
+  adds_data_ |= was_inline && !FitsInEntry(*info);
   PrepareWrite().AddExpiry(entry_.slot, key.digest, *info);
   RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
