@@ -5,12 +5,29 @@
 
 #include "cluster/metadata/json.h"
 #include "node/admin/admin_client.h"
+#include "server/resp/client_login.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kTimeoutPerHop = 750ms;
 constexpr Duration kConnectTimeout = kTimeoutPerHop / 2;
+// Above a jumbo frame, so that a link which drops only large packets fails the probe.
+constexpr size_t kEchoBytes = 10 * kKiB;
+
+Task<Result<std::string>> ExchangeProbe(NodeLoop& loop, Endpoint endpoint,
+                                        std::vector<std::string> path) {
+  CO_ASSIGN_OR_RETURN(const auto socket, co_await ConnectForAdministration(
+                                             loop.runtime, endpoint, loop.GetNodeCredentials()));
+  // Version 0.4 denies other nodes this command.
+  if (loop.cluster.view()->IsFormatLevel5Enabled()) {
+    const std::string padding(kEchoBytes, '.');
+    CO_RETURN_IF_ERROR(co_await CallCommand(*socket, {"PING", padding}));
+  }
+  std::vector<std::string_view> command = {"PINKV", "PROBE"};
+  command.insert(command.end(), path.begin(), path.end());
+  co_return co_await CallCommand(*socket, std::move(command));
+}
 
 Task<Status> ConnectToPeerPort(Runtime& runtime, Endpoint endpoint) {
   const auto socket =
@@ -46,10 +63,10 @@ Task<Result<PeerPorts>> SendProbe(NodeLoop& loop, std::vector<std::string> path)
   }
   const NodeRecord node = nodes.at(path.front()).record;
   const Duration timeout = kTimeoutPerHop * std::ssize(path);
-  path.insert(path.begin(), "probe");
-  CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await CallAdminCommand(loop.runtime, node.seed_endpoint, std::move(path),
-                                                timeout, loop.GetNodeCredentials()));
+  CO_ASSIGN_OR_RETURN(
+      const std::string reply,
+      co_await WithTimeout(loop.runtime, timeout,
+                           ExchangeProbe(loop, node.seed_endpoint, std::move(path))));
   CO_ASSIGN_OR_RETURN(PeerPorts ports, ParseJson<PeerPorts>(reply));
   CO_RETURN_IF_ERROR(co_await ConnectToAnyPeerPort(loop.runtime, node.seed_endpoint.host, ports));
   co_return ports;

@@ -58,7 +58,8 @@ bool AccessControl::EvaluateRules(const Command& command) const {
     case User::kUnauthenticated:
       return false;
     case User::kNode:
-      return command.name == "pinkv" || command.name == "time" || command.name == "nodesubscribe";
+      return command.name == "pinkv" || command.name == "time" || command.name == "ping" ||
+             command.name == "nodesubscribe";
     case User::kReadOnly:
       return !CanWrite(command) && !RequiresAdministrator(command);
     case User::kApplication:
