@@ -50,20 +50,20 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | An import of 24 or more runs stops writes until a merge ends | Possible by reading, not reproduced. Imported runs join the target's idle ones, so it takes about 24 runs on one side or in merges. Merges aim at 4 to 7, and the source's own writes stop at 24. |
 | A write waits seconds during a planned sync at 85% of the link | [Seen once](review-of-the-sync-by-slot-range.md#the-original-cases), on an overloaded machine. It needs runs on an idle one. |
 | A migration never reaches its hold under large ZRANGESTOREs | Bug 290, fixed |
-| Uneven slots make one run of a migration far larger than 4 GiB | Not examined |
+| Uneven slots make one run of a migration far larger than 4 GiB | True, and fixed. The plan divided the shard's size by its slot count, so with a mean of 16 MiB a run took 256 slots, also if 100 of them had 1 GiB each. It now adds up the slots' own sizes (`LimitRunBytesTest`; not run with that much data). One slot is still indivisible. |
 | `migrate` fails with thousands of separate slots | Bugs 220 and 244 |
 | A huge transaction, or several very large values, cause a failover | A tester (model) did not reproduce it in 42 rounds on disk. One run on tmpfs had three elections, which were not examined. Bugs 76 to 78 are related. |
 | Three simulator seeds once failed, and two voters once needed 15 s to elect | The seeds [did not fail on twelve commits](simulator.md). The election was not examined. |
-| A replica that defers its log is slow to take over; a sync waits long for a dead source | Not examined |
-| A move waits for a dead node until `repair-delay` | Not examined |
-| A copy that breaks an invariant on each opening reopens for ever | True; bug 1 was one trigger. The loop itself was not examined. |
-| A link that drops only large packets is never repaired | Not examined |
-| The marks for full disks do not change without etcd | Not examined |
+| A replica that defers its log is slow to take over; a sync waits long for a dead source | The first is refuted in one run: with 35 MB deferred on the replaced replica, the other one took over from a killed primary, and writes paused for 0.08 s. The second was [bug 324](bug-324-sync-waits-for-a-dead-source.md). |
+| A move waits for a dead node until `repair-delay` | Only a copy's move to a node that dies, as designed: a drain ended after 57 s with a delay of 40 s, and `status` named the node and the remedies meanwhile. A migration of 10 s took 11 s with a target's replica killed, 16 s with it paused, 17 s with the exporter killed, and 46 s with it paused. One run each, with a delay of 10 min. |
+| A copy that breaks an invariant on each opening reopens for ever | True; bug 1 was one trigger. The shard then kept two voters for good. Fixed: after nine failures a demoted copy is closed as damaged and synced again, once per process. A voter is not, because a bug may stop all three (`CopyThatBreaksAnInvariantAtEachOpeningIsRebuiltOnceDemoted`). |
+| A link that drops only large packets is never repaired | True, and fixed. With packets above 1,400 bytes dropped on one node's link, a replica stayed a learner, and a primary took no write of 4 KB while `status` was healthy, for the 45 s of the run. Probes now exchange 10 KiB. With a `repair-delay` of 10 s, both nodes were replaced within 28 s. So such a primary still keeps its role until it is lost. The first attempt failed every probe, because a node was not permitted to send PING. |
+| The marks for full disks do not change without etcd | True, in one run each. A replica that fills up delays nothing. A primary that fills up refuses growth until etcd returns, because it cannot hand over. So does a shard whose two replicas were marked before the outage and have space again. Writes resumed about a second after etcd's return. Not changed: the second case needs a flag in the log stream. |
 | Section directories use up the memory for indexes | About 3% of it in two runs of a tester (model) |
-| EXPIRE with far deadlines exceeds `memory`; keys in SCAN order overfill one partition of the key table | Not examined |
+| EXPIRE with far deadlines exceeds `memory`; keys in SCAN order overfill one partition of the key table | The first is true, and fixed: `EXPIRE key 9999999999` on 780,000 keys took a full node of 64 MiB to 157 MiB, because a deadline after 2109 needs the side map. That now counts as growth (`test_full_index_memory_refuses_only_growth`). The second is harmless in one run: 2 million keys of one slot took 4.3 s of CPU time in either order, and the slowest MSET 52 ms against 44. |
 | Default redis-py and GLIDE wait for a frozen primary | True since the fixes of bugs 6 and 7, for other clients too. [The manual](../docs/clients.md) has the timeouts. |
-| A very large rebalance exceeds etcd's request size or quota | Not examined. [By reasoning](external-contracts.md), the former fails the command. |
-| One stale read of etcd fences a node until it restarts; etcd 3.6 may not work | Not examined |
+| A very large rebalance exceeds etcd's request size or quota | Refuted at the intended size, by extrapolation from one run. A plan of 72 moves had 6 KB, and running it added 1 MB to etcd. Moving all 720 copies of 240 shards would take 60 KB of the 1.5 MiB, and at most 100 MB of the 2 GiB. |
+| One stale read of etcd fences a node until it restarts; etcd 3.6 may not work | The first is true, and fixed: a listing that is older than the node's records is now repeated behind a transaction before it counts as a rollback (`StaleListingIsNoRollback`). etcd 3.6 was not run, because neither Debian nor conda-forge has it. |
 | Counting the members of a lost small collection fails | Bug 148 |
 | A failed backup or a killed restore leaves files | True for a restore's scratch directory, after SIGINT and SIGKILL; not fixed. The nodes deleted their staged files within 20 s. A backup keeps its files to resume, and two killed runs left nothing extra after a complete one. |
 | `::0` is not recognized as a wildcard address | Bug 274, fixed |

@@ -27,6 +27,8 @@ struct CopyContext {
   // The members, perhaps including this one, whose clocks other machines contradict.
   std::set<CopyId> wrong_clocks;
   uint64_t sync_group_bytes = 0;  // See NodeOptions.
+  // Set once the disk is proven to be that of an orderly stop of a trusted copy, with this promise.
+  std::optional<Epoch> promise_at_stop{};
 
   // Prefix of the copy's log messages.
   std::string GetName() const { return fmt::format("shard {} on {}", shard, self.node); }

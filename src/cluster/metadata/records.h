@@ -92,6 +92,8 @@ struct NodeRecord {
   // Each may be empty. See ShareDomain in failure_domains.h.
   std::string host_id{};
   std::string boot_id{};
+  // Nonzero from an orderly stop until the next start. See supervision/stop_record.h.
+  uint64_t stop_id = 0;
 
   bool operator==(const NodeRecord&) const = default;
 };

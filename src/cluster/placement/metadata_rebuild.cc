@@ -430,7 +430,11 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   const auto add_record = [&](const auto& record) {
     writes.push_back({GetRecordKey(record), EncodeRecord(record)});
   };
-  for (const auto& [name, node] : view.nodes) add_record(node.record);
+  for (const auto& [name, node] : view.nodes) {
+    NodeRecord record = node.record;
+    record.stop_id = 0;  // No copy is trusted in a rebuilt epoch.
+    add_record(record);
+  }
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view);
   ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   // A primary of version 0.4 would serve lost slots as empty.

@@ -20,8 +20,10 @@
 #include "node/admin/node_probe.h"
 #include "node/admin/operation_requests.h"
 #include "node/admin/placement_requests.h"
+#include "node/admin/record_exchange.h"
 #include "node/admin/recovery_fencing.h"
 #include "node/admin/shard_recovery.h"
+#include "node/admin/stop_claims.h"
 #include "node/admin/verification.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
@@ -170,6 +172,30 @@ Reply HandleView(AdminContext& context, Parameters parameters) {
       kControlLoopIndex, [cluster_id, revision](NodeLoop& loop) {
         return loop.view_confirmer->ServeView(cluster_id, static_cast<Revision>(revision));
       });
+}
+
+Reply HandleRecords(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const uint64_t cluster_id, ParseNumber("CLUSTER_ID", parameters[0]));
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[1]));
+  co_return co_await context.loop.CallOnLoop<Result<std::string>>(
+      kControlLoopIndex, [cluster_id, revision](NodeLoop& loop) {
+        return ServeRecords(loop, cluster_id, static_cast<Revision>(revision));
+      });
+}
+
+// The caller names the receiver, because another node may have taken over its address.
+Reply HandleClaimStop(AdminContext& context, Parameters parameters) {
+  if (parameters[0] != context.loop.node.info.name) {
+    co_return MakeError(ErrorCode::kNotFound, "this is node {:?}, not {:?}",
+                        context.loop.node.info.name, parameters[0]);
+  }
+  StopClaim claim{.node = parameters[1]};
+  CO_ASSIGN_OR_RETURN(claim.stop_id, ParseNumber("STOP_ID", parameters[2]));
+  CO_ASSIGN_OR_RETURN(claim.start_id, ParseNumber("START_ID", parameters[3]));
+  const auto add_claim = [claim](NodeLoop& loop) { return loop.stop_claims->AddClaim(claim); };
+  CO_ASSIGN_OR_RETURN(const bool is_first,
+                      co_await context.loop.CallOnLoop<Result<bool>>(kControlLoopIndex, add_claim));
+  co_return FormatJson(is_first);
 }
 
 // It reads etcd, so that a node with a stale view fails and the caller asks another node.
@@ -367,6 +393,8 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"check-format-level", "CHECK-FORMAT-LEVEL LEVEL", 1, 1, HandleCheckFormatLevel},
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
+    {"records", "RECORDS CLUSTER_ID REVISION", 2, 2, HandleRecords},
+    {"claim-stop", "CLAIM-STOP RECEIVER NODE STOP_ID START_ID", 4, 4, HandleClaimStop},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},

@@ -107,6 +107,21 @@ Json BuildConditionList(const ClusterView& view, const NodeReports& reports) {
   return conditions;
 }
 
+// Null unless exactly one voter's node is silent, and a declaration of its disk's loss is possible.
+const Member* FindOnlySilentVoter(const ClusterView& view, const NodeReports& reports,
+                                  const ShardRecord& shard) {
+  const auto is_silent = [&](const Member& member) {
+    return member.is_voter && view.nodes.contains(member.node) && reports.contains(member.node) &&
+           !reports.at(member.node);
+  };
+  if (!view.IsFormatLevel5Enabled() || std::ranges::count_if(shard.members, is_silent) != 1 ||
+      std::ranges::count_if(shard.members, &Member::is_voter) < 3) {
+    return nullptr;
+  }
+  const Member& voter = *std::ranges::find_if(shard.members, is_silent);
+  return view.nodes.at(voter.node).record.lost_copies.empty() ? &voter : nullptr;
+}
+
 // `condition_problems` describes the unhealthy conditions of the shard's copies.
 Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const ShardRecord& shard,
                       const std::vector<std::string>& condition_problems) {
@@ -148,6 +163,12 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const
     if (std::ranges::count(shard.members, node, &Member::node) == 0) {
       add_problem(node, FindCopyReport(reports, node, shard.id), "joining");
     }
+  }
+  if (const Member* silent = FindOnlySilentVoter(view, reports, shard);
+      silent != nullptr && (!primary.is_primary || caught_up_voter_count < 2)) {
+    problems.push_back(
+        fmt::format("if the disk of {0} will never return, run `pinkv drain-node {0} --disk-lost`",
+                    silent->node));
   }
   problems.insert(problems.end(), condition_problems.begin(), condition_problems.end());
   const bool is_replicated = primary.is_primary && caught_up_voter_count >= kCopiesPerShard;

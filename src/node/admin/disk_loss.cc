@@ -47,7 +47,8 @@ std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& vi
   std::vector<std::pair<ShardId, CopyId>> copies;
   for (const auto& [id, shard] : view.shards) {
     for (const Member& member : shard.record.members) {
-      if (member.node == node.name && std::ranges::count(node.lost_copies, member.copy) == 0) {
+      if (member.node == node.name && std::ranges::count(node.lost_copies, member.copy) == 0 &&
+          std::ranges::count(node.lost_copies, member.copy, GetPlaceholderId) == 0) {
         copies.emplace_back(id, member.copy);
       }
     }

@@ -15,7 +15,11 @@
 
 namespace pinkv {
 
-// The members on `node` that no declaration covers, with their shards.
+// The id of the learner that supersedes the lost voter `copy`, and never exists. A copy's id is
+// odd.
+inline CopyId GetPlaceholderId(CopyId copy) { return {copy.value - 1}; }
+
+// The members on `node` that no declaration covers and that are no placeholders, with their shards.
 std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& view,
                                                            const NodeRecord& node);
 

@@ -129,6 +129,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   // Another process has taken over the name.
   if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
   record.lost_copies.clear();  // The node was only paused or cut off.
+  record.stop_id = 0;
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;
   record.is_overloaded = node.is_overloaded;

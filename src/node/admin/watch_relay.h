@@ -7,6 +7,7 @@
 //   - A node whose relay fails, is silent or falls behind etcd watches etcd itself.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -27,13 +28,17 @@ Task<Result<std::string>> ServeChanges(NodeLoop& loop, uint64_t cluster_id, Revi
 // of kMetadataPrefix.
 class RelayedMetadata final : public MetadataStore {
  public:
-  explicit RelayedMetadata(NodeLoop& control_loop) : loop_(control_loop) {}
+  using Lister = std::function<Task<Result<MetadataSnapshot>>()>;
+
+  // `list_records` lists kMetadataPrefix.
+  RelayedMetadata(NodeLoop& control_loop, Lister list_records)
+      : loop_(control_loop), list_records_(std::move(list_records)) {}
 
   Task<Result<MetadataEntry>> Get(std::string key) override {
     return loop_.metadata->Get(std::move(key));
   }
   Task<Result<MetadataSnapshot>> List(std::string prefix) override {
-    return loop_.metadata->List(std::move(prefix));
+    return prefix == kMetadataPrefix ? list_records_() : loop_.metadata->List(std::move(prefix));
   }
   Task<Result<Revision>> Commit(MetadataTransaction transaction) override {
     return loop_.metadata->Commit(std::move(transaction));
@@ -47,6 +52,7 @@ class RelayedMetadata final : public MetadataStore {
 
  private:
   NodeLoop& loop_;
+  Lister list_records_;
 };
 
 }  // namespace pinkv

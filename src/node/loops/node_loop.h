@@ -14,6 +14,7 @@
 #include "cluster/metadata/change_history.h"
 #include "node/loops/log_end_cache.h"
 #include "node/loops/node_options.h"
+#include "node/loops/stopped_copy.h"
 #include "runtime/async/combinators.h"
 #include "runtime/pacing/read_load_meter.h"
 #include "server/connection/client_context.h"
@@ -24,6 +25,7 @@ namespace pinkv {
 
 class CopyVerifier;
 class NodeLoop;
+class StopClaims;
 class ViewConfirmer;
 
 // The loop that watches etcd, serves the seed port and supervises the copies.
@@ -44,6 +46,9 @@ struct NodeState {
   std::atomic<bool> is_disk_failed = false;
   std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
   std::atomic<bool> is_overloaded = false;
+  std::atomic<bool> is_registered = false;  // In an etcd whose records it has accepted.
+  std::atomic<uint64_t> removed_stop_id =
+      0;  // The NodeRecord::stop_id that the registration found.
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
   ReadLoadMeter read_load;
@@ -117,6 +122,10 @@ class NodeLoop {
   MonotonicTime next_view_confirmation_time;
   std::shared_ptr<ViewConfirmer> view_confirmer;  // On the control loop.
   ChangeHistory relayed_changes{runtime};         // On the control loop of a watch relay.
+  std::shared_ptr<StopClaims> stop_claims;        // On the control loop.
+  std::shared_ptr<const ClusterView> saved_view;  // On the control loop: as at the start.
+  // `cluster` has saved or borrowed records, and no operations.
+  bool has_provisional_view = false;
   // A copy may close at any suspension point.
   std::map<ShardId, ServedCopy*> open_copies;
   std::map<ShardId, CopyVerifier*> verifiers;  // Of the open copies.
@@ -133,7 +142,9 @@ class NodeLoop {
 
   bool is_stopping = false;
   size_t pending_role_transfer_count = 0;
-  // Notified when either of the two above changes.
+  bool is_closing_copies = false;  // The last step of an orderly stop.
+  std::vector<StoppedCopy> stopped_copies;
+  // Notified when one of the four above changes, and when a copy closes.
   Notifier shutdown_changed{runtime};
 
  private:

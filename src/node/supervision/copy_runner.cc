@@ -60,6 +60,11 @@ Task<Result<CopyExit>> WaitForResync(NodeLoop& loop, ServedCopy& copy) {
   co_return CopyExit::kOversized;
 }
 
+Task<Result<CopyExit>> WaitForStop(NodeLoop& loop) {
+  while (!loop.is_closing_copies) co_await loop.shutdown_changed.Wait();
+  co_return MakeError(ErrorCode::kAborted, "the node is stopping");
+}
+
 Task<> TransferPrimaryRoleAtShutdown(NodeLoop& loop, ServedCopy& copy) {
   ++loop.pending_role_transfer_count;
   const absl::Cleanup count_role_transfer = [&] {
@@ -82,6 +87,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   Runtime& runtime = loop.runtime;
   NodeState& node = loop.node;
   const CopyIdentity& identity = options.identity;
+  if (options.resumed) co_await WaitUntilStartIsRecorded(loop, identity.shard, *options.resumed);
   const MonotonicTime start_time = runtime.Now();
   salvage::ClosedRecordFinder finder(node.options.data_directory);
   salvage::ClosedMemberFinder member_finder(runtime, node.scheduler, node.options.data_directory);
@@ -139,12 +145,20 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
     loop.open_copies.erase(identity.shard);
     loop.verifiers.erase(identity.shard);
     loop.open_peer_ports.erase(identity.peer_port());
+    if (!loop.is_closing_copies) return;
+    if (auto stopped = DescribeStoppedCopy(context, *replicator)) {
+      loop.stopped_copies.push_back(std::move(*stopped));
+    }
+    loop.shutdown_changed.NotifyAll();
   };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
   const ClockMonitor clock_monitor(context, [&loop](Endpoint endpoint) {
     return FetchWallTime(loop.runtime, std::move(endpoint), loop.GetNodeCredentials());
   });
   TaskScope scope(runtime);
+  if (options.resumed && store->log().end().address >= options.resumed->state.durable_address) {
+    scope.Spawn(ProveOrderlyStop(loop, context, *replicator, *options.resumed));
+  }
   scope.Spawn(TransferPrimaryRoleAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));
@@ -166,7 +180,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);
   co_return co_await Race(
-      runtime, WaitForFailure(*store),
+      runtime, Race(runtime, WaitForFailure(*store), WaitForStop(loop)),
       Race(runtime, WaitForRemoval(context, *replicator), WaitForResync(loop, copy)));
 }
 

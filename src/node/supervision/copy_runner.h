@@ -4,6 +4,7 @@
 #include "cluster/metadata/records.h"
 #include "node/loops/node_loop.h"
 #include "node/supervision/data_directory.h"
+#include "node/supervision/stop_record.h"
 
 namespace pinkv {
 
@@ -11,6 +12,7 @@ struct CopyOptions {
   CopyIdentity identity;
   uint64_t cluster_id = 0;
   StoreOptions store;
+  std::optional<ResumedCopy> resumed;
 };
 
 // See Replicator::is_removed, Replicator::is_outdated and WaitUntilResyncFreesDisk.

@@ -61,6 +61,10 @@ bool HasAddressChanged(NodeLoop& loop, const CopyIdentity& copy) {
   return member != nullptr && member->host != loop.node.options.advertised_host;
 }
 
+bool IsInvariantFailure(const Error& error) {
+  return error.code == ErrorCode::kInternal || error.code == ErrorCode::kMalformed;
+}
+
 ReusePolicy GetReusePolicy(CopyExit exit) {
   if (exit == CopyExit::kOversized) return ReusePolicy::kIfDeletionIsBlocked;
   return exit == CopyExit::kOutdated ? ReusePolicy::kForbidden : ReusePolicy::kAllowed;
@@ -69,7 +73,7 @@ ReusePolicy GetReusePolicy(CopyExit exit) {
 }  // namespace
 
 CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
-                               const DataDirectoryContents& contents)
+                               const DataDirectoryContents& contents, const StopRecord& last_stop)
     : loop_(loop),
       directory_(directory),
       cluster_(std::move(cluster)),
@@ -78,9 +82,13 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
       ports_(loop, contents.copies),
       probe_listener_scope_(loop.runtime),
       scope_(loop.runtime) {
+  const StopClaim claim{loop.node.options.name, last_stop.id,
+                        last_stop.id == 0 ? 0 : loop.runtime.GetRandom()};
   for (const auto& [shard, identity] : contents.copies) {
     loop_.node.disk_space.lease_budget().ExpectCopy(directory_.GetCopyPath(identity));
-    StartCopy(identity, /*is_saved=*/identity.client_port != 0);
+    HostedCopy& copy = StartCopy(identity, /*is_saved=*/identity.client_port != 0);
+    const auto stopped = std::ranges::find(last_stop.copies, identity.id, &StoppedCopy::id);
+    if (stopped != last_stop.copies.end()) copy.resumed = {claim, *stopped};
   }
   for (const CopyDirectory& copy : contents.retained_copies) retained_.Add(copy);
   for (const std::string& path : contents.removed_paths) retained_.FinishDeletion(path);
@@ -90,6 +98,7 @@ Task<Error> CopySupervisor::Run() {
   while (!fatal_error_) {
     const ClusterView& view = *loop_.cluster.view();
     for (const auto& [shard, placement] : view.placements) {
+      if (loop_.has_provisional_view) break;
       if (copies_.contains(shard) || !view.shards.contains(shard)) continue;
       StartMissingCopy(view.shards.at(shard).record, placement.record);
     }
@@ -174,7 +183,8 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
     }
     const Duration run_time = loop_.runtime.Now() - start_time;
     if (run_time > kMaxRetryDelay) delay = kMinRetryDelay;
-    if (run_time > kFailureMemory) copy.io_failure_count = copy.withdrawal_count = 0;
+    if (run_time > kFailureMemory)
+      copy.io_failure_count = copy.invariant_failure_count = copy.withdrawal_count = 0;
     if (const auto kind = co_await HandleFailure(copy, exit.error())) {
       co_await RetainCopy(copy, *kind, ReusePolicy::kAllowed);
       break;
@@ -198,6 +208,7 @@ Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy&
     loop_.runtime.ReachProbe("node.copy_damaged");
     co_return CopyDirectoryKind::kDamaged;
   }
+  if (IsInvariantFailure(error)) ++copy.invariant_failure_count;
   // The files of a disk that fails as a whole are probably intact when it returns.
   if (error.code == ErrorCode::kIo) {
     copy.io_failure_count = co_await disk_.TestDisk() ? copy.io_failure_count + 1 : 0;
@@ -223,6 +234,10 @@ Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy&
     loop_.runtime.ReachProbe("node.withdrawn_copy_replaced");
     co_return CopyDirectoryKind::kDamaged;
   }
+  if (IsInvariantFailure(error) && co_await ShouldRebuildInconsistentCopy(copy)) {
+    loop_.runtime.ReachProbe("node.copy_inconsistent");
+    co_return CopyDirectoryKind::kDamaged;
+  }
   if (!co_await ShouldRebuildUnreadableCopy(copy, error)) co_return std::nullopt;
   disk_.RecordRebuild(id);
   loop_.runtime.ReachProbe("node.copy_unreadable");
@@ -234,6 +249,18 @@ Task<bool> CopySupervisor::SupersedeWithdrawnCopy(const HostedCopy& copy) {
   const Member* self = shard ? shard->record.FindMember(copy.identity.id) : nullptr;
   if (self == nullptr || !self->is_voter) co_return false;
   co_return co_await SupersedeVoter(loop_, *shard, *self);
+}
+
+// The cause may be a bug that every copy meets. A demotion shows that two others work.
+Task<bool> CopySupervisor::ShouldRebuildInconsistentCopy(const HostedCopy& copy) {
+  const ShardId id = copy.identity.shard;
+  if (copy.invariant_failure_count < kMaxIoFailuresOfLearner || inconsistent_shards_.contains(id)) {
+    co_return false;
+  }
+  const auto shard = co_await FetchRecord<ShardRecord>(*loop_.metadata, id);
+  if (!shard || shard->record.HasVoterOn(loop_.node.options.name)) co_return false;
+  inconsistent_shards_.insert(id);
+  co_return true;
 }
 
 Task<bool> CopySupervisor::ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error) {
@@ -339,15 +366,17 @@ Task<Result<CopyExit>> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
   const CopyOptions options{
       .identity = copy.identity,
       .cluster_id = cluster_.cluster_id,
-      .store = {
-          .directory = directory_.GetCopyPath(copy.identity),
-          .hash_seed = cluster_.hash_seed,
-          .segment_size_bytes = node.segment_size_bytes,
-          .checkpoint_interval = node.checkpoint_interval,
-          .memory_budget_bytes =
-              ComputeMemoryShare(loop_.node.info.memory_limit_bytes, 0, copies_.size()).share_bytes,
-          .group_commit = node.group_commit,
-          .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
+      .store = {.directory = directory_.GetCopyPath(copy.identity),
+                .hash_seed = cluster_.hash_seed,
+                .segment_size_bytes = node.segment_size_bytes,
+                .checkpoint_interval = node.checkpoint_interval,
+                .memory_budget_bytes =
+                    ComputeMemoryShare(loop_.node.info.memory_limit_bytes, 0, copies_.size())
+                        .share_bytes,
+                .group_commit = node.group_commit,
+                .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)},
+      .resumed = copy.resumed};
+  copy.resumed.reset();
   co_return co_await loop_.CallOnLoop<Result<CopyExit>>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
 }

@@ -3,11 +3,12 @@
 //
 // Invariants:
 //   - A copy's id and ports are durable before it opens, and a damaged copy's id is never reused.
-//   - Only media damage and persistent I/O errors make the node rebuild a copy.
+//   - Only media damage and persistent I/O errors make the node rebuild a voter.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "node/loops/node_loop.h"
@@ -23,7 +24,7 @@ class CopySupervisor {
  public:
   // Starts the copies in `contents`. `directory` is bound to `cluster`.
   CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
-                 const DataDirectoryContents& contents);
+                 const DataDirectoryContents& contents, const StopRecord& last_stop);
 
   // Creates a copy for each placement that names this node. Returns only if a copy has a format
   // that this version cannot read.
@@ -38,7 +39,9 @@ class CopySupervisor {
     std::optional<std::string> source_path;
     bool needs_salvage = false;
     int io_failure_count = 0;  // Recent ones, on a disk that works otherwise.
-    int withdrawal_count = 0;  // Recent stops with kAborted.
+    int invariant_failure_count = 0;
+    int withdrawal_count = 0;              // Recent stops with kAborted.
+    std::optional<ResumedCopy> resumed{};  // Until it is first opened.
   };
 
   void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);
@@ -54,6 +57,7 @@ class CopySupervisor {
   Task<std::optional<CopyDirectoryKind>> HandleFailure(HostedCopy& copy, Error error);
   // Returns false if the copy is no voter, or if the shard cannot do without it.
   Task<bool> SupersedeWithdrawnCopy(const HostedCopy& copy);
+  Task<bool> ShouldRebuildInconsistentCopy(const HostedCopy& copy);
   // A voter for which it returns true is superseded in etcd.
   Task<bool> ShouldRebuildUnreadableCopy(const HostedCopy& copy, Error error);
   Task<> RetainCopy(const HostedCopy& copy, CopyDirectoryKind kind, ReusePolicy reuse_policy);
@@ -65,6 +69,8 @@ class CopySupervisor {
   DiskTester disk_;
   PortAllocator ports_;
   std::map<ShardId, HostedCopy> copies_;
+  // Each is rebuilt once, so that a bug does not fill the disk with damaged copies.
+  std::set<ShardId> inconsistent_shards_;
   std::optional<Error> fatal_error_;
   TaskScope probe_listener_scope_;
   TaskScope scope_;

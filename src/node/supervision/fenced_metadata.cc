@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "cluster/metadata/record_access.h"
-#include "node/supervision/saved_metadata.h"
+#include "cluster/metadata/view_records.h"
 
 namespace pinkv {
 namespace {
@@ -68,6 +68,9 @@ class FencedMetadata final : public MetadataStore {
  private:
   Status CheckFence() const {
     if (!fence_.is_closed) return {};
+    if (fence_.cluster_id == 0) {
+      return MakeError(ErrorCode::kUnavailable, "this node has not accepted etcd's records yet");
+    }
     return MakeError(ErrorCode::kUnavailable,
                      "etcd does not hold the current records of cluster {}",
                      fence_.cluster_id.load());

@@ -13,7 +13,7 @@ namespace pinkv {
 // Shared by the event loops of a node.
 struct MetadataFence {
   std::atomic<uint64_t> cluster_id = 0;         // 0 until the node has accepted a cluster's view.
-  std::atomic<bool> is_closed = false;          // The node has rejected the newest view.
+  std::atomic<bool> is_closed = false;          // The node's view is not etcd's newest.
   Reloadable<ClusterView> view{ClusterView{}};  // The last one that the node has accepted.
 };
 

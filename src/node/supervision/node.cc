@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "cluster/placement/export_selection.h"
 #include "cluster/placement/liveness.h"
 #include "cluster/placement/planner.h"
 #include "node/admin/admin_commands.h"
@@ -14,12 +15,14 @@
 #include "node/admin/node_conditions.h"
 #include "node/admin/node_probe.h"
 #include "node/admin/overload_monitor.h"
+#include "node/admin/record_exchange.h"
 #include "node/admin/upgrade_monitor.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
 #include "node/supervision/copy_supervisor.h"
 #include "node/supervision/etcd_restore_check.h"
 #include "node/supervision/listen_retry.h"
+#include "node/supervision/lost_voters.h"
 #include "node/supervision/memory_budget.h"
 #include "node/supervision/node_registration.h"
 #include "server/connection/client_memory.h"
@@ -30,6 +33,9 @@ namespace {
 
 constexpr Duration kRoleTransferTimeout = 5s;
 constexpr Duration kRollbackReportRetryDelay = 500ms;
+// How long a starting node waits for etcd alone.
+constexpr Duration kRegistrationTimeout = 1s;
+constexpr Duration kSurveyRetryDelay = 500ms;
 
 Task<Status> TransferPrimaryRoles(NodeLoop& loop) {
   loop.BeginShutdown();
@@ -78,12 +84,16 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
   }
   unfenced_metadata_ = create_metadata_store(control_loop().runtime);
   control_loop().view_confirmer = std::make_shared<ViewConfirmer>(control_loop());
+  control_loop().stop_claims =
+      std::make_shared<StopClaims>(control_loop().runtime, options.data_directory);
 }
 
 Task<Status> Node::Run() {
   NodeLoop& loop = control_loop();
   CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
   CO_RETURN_IF_ERROR(co_await saved_metadata_.Load());
+  loop.saved_view = saved_metadata_.newest_view();
+  last_stop_ = co_await ReadStopRecord(loop);
   CO_ASSIGN_OR_RETURN(
       const auto listener,
       co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
@@ -99,7 +109,11 @@ Task<Status> Node::Run() {
   scope.Spawn(ServeClients(client_context, *listener));
   scope.Spawn(ServeMonitoring(loop, *monitoring_listener));
   scope.Spawn(MonitorEtcdHealth(loop));
-  co_return co_await Race(loop.runtime, RegisterAndRunCopies(contents), WaitForShutdown());
+  CO_RETURN_IF_ERROR(co_await Race(
+      loop.runtime, Race(loop.runtime, RegisterAndFollowEtcd(contents), RunCopies(contents)),
+      WaitForShutdown()));
+  co_await CloseCopiesAndRecordStop(loop);
+  co_return {};
 }
 
 void Node::ApplyLimits(const NodeOptions& options) {
@@ -120,14 +134,27 @@ void Node::RequestShutdown() {
 }
 
 // If etcd loses its data or holds another cluster, the copies keep serving from the last view.
-void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
+void Node::CheckAndPublishView(const std::shared_ptr<const ClusterView>& view) {
+  has_etcd_view_ = true;
+  // Outdated records could elect a stale copy, and make this node's current ones look redundant.
+  // A node without copies would answer for those that it had as a lost disk.
+  if (view->cluster && fence_.cluster_id == 0 && exit_status_) {
+    exit_status_ = saved_metadata_.CheckRecoverySource(*view->cluster, state_.options.name);
+    const RecordVersion used = GetRecordVersion(*saved_metadata_.newest_view());
+    if (exit_status_ && control_loop().has_provisional_view &&
+        GetRecordVersion(*view).recovery_id != used.recovery_id) {
+      exit_status_ =
+          MakeError(ErrorCode::kConflict, "`pinkv recover-etcd` has run; restart this node");
+    }
+  }
+  if (!exit_status_) return control_loop().cluster.changed().NotifyAll();
   Status status = CheckClusterId(directory_.cluster_id(), view->cluster);
   if (status) {
     status = saved_metadata_.CheckNoRollback(view);
     has_detected_rollback_ = !status;
   }
   if (status && view->rollback_report) {
-    status = reported_rollback_ =
+    status = exit_status_ =
         MakeError(ErrorCode::kInvalidArgument,
                   "etcd has lost writes: {}; stop all nodes and use `pinkv recover-etcd`",
                   *view->rollback_report);
@@ -140,20 +167,59 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view) {
     return;
   }
   etcd_mismatch_.Clear();
+  state_.is_registered = true;
   fence_.view.Replace(view);
   if (view->cluster) fence_.cluster_id = view->cluster->cluster_id;
+  PublishView(view, /*is_provisional=*/false);
+}
+
+void Node::PublishView(const std::shared_ptr<const ClusterView>& view, bool is_provisional) {
   for (const NodeState::LoopHandle& handle : state_.loops) {
-    handle.runtime->Post([target = handle.loop, view] {
-      if (const auto loop = target.lock()) loop->cluster.Update(view);
+    handle.runtime->Post([target = handle.loop, view, is_provisional] {
+      const auto loop = target.lock();
+      if (!loop) return;
+      loop->has_provisional_view = is_provisional;
+      loop->cluster.Update(view);
     });
   }
   PublishClientView(state_, view);
 }
 
+Task<> Node::StartWithoutEtcd() {
+  Runtime& runtime = control_loop().runtime;
+  co_await runtime.Sleep(kRegistrationTimeout);
+  std::string last_message;
+  while (!has_etcd_view_) {
+    const Status status = co_await PublishProvisionalView();
+    if (status) co_return;
+    if (std::exchange(last_message, status.error().message) != status.error().message) {
+      LogInfo("cannot start without etcd: {}", status.error());
+    }
+    co_await runtime.Sleep(kSurveyRetryDelay);
+  }
+}
+
+Task<Status> Node::PublishProvisionalView() {
+  CO_RETURN_IF_ERROR(last_stop_);
+  const auto saved_view = saved_metadata_.newest_view();
+  CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *saved_view));
+  CO_RETURN_IF_ERROR(CheckClusterId(directory_.cluster_id(), saved_view->cluster));
+  CO_ASSIGN_OR_RETURN(const auto view, co_await FetchNewestRecords(control_loop(), saved_view));
+  if (has_etcd_view_) co_return {};
+  CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *view));
+  CO_RETURN_IF_ERROR(saved_metadata_.AcceptBorrowedView(view));
+  LogWarning("starting without etcd, from the records of revision {}", view->revision);
+  control_loop().runtime.ReachProbe("node.started_without_etcd");
+  fence_.is_closed = true;
+  control_loop().has_provisional_view = true;
+  PublishView(view, /*is_provisional=*/true);
+  co_return {};
+}
+
 Task<Status> Node::ExchangeRollbackReports() {
   NodeLoop& loop = control_loop();
   while (!has_detected_rollback_) {
-    CO_RETURN_IF_ERROR(reported_rollback_);
+    CO_RETURN_IF_ERROR(exit_status_);
     co_await loop.cluster.changed().Wait();
   }
   while (!co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name)) {
@@ -162,30 +228,24 @@ Task<Status> Node::ExchangeRollbackReports() {
   while (true) co_await loop.cluster.changed().Wait();
 }
 
-Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
+// The fence of a node that has started without etcd opens only with the first accepted view.
+Task<Status> Node::RegisterAndFollowEtcd(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
-  CO_ASSIGN_OR_RETURN(const Revision revision,
-                      co_await RegisterNode(loop, directory_.cluster_id(), contents));
-  if (const Status status =
-          co_await CheckEtcdNotRestored(loop.runtime, *loop.metadata, state_.options.data_directory,
-                                        directory_.cluster_id() != 0);
+  MetadataStore& metadata = *unfenced_metadata_;
+  const bool has_stop_record = !last_stop_ || last_stop_->id != 0;
+  CO_ASSIGN_OR_RETURN(
+      const Revision revision,
+      co_await RegisterNode(loop, metadata, directory_.cluster_id(), contents, has_stop_record));
+  if (const Status status = co_await CheckEtcdNotRestored(
+          loop.runtime, metadata, state_.options.data_directory, directory_.cluster_id() != 0);
       !status) {
-    (void)co_await saved_metadata_.ReportRollback(*unfenced_metadata_, state_.options.name);
+    (void)co_await saved_metadata_.ReportRollback(metadata, state_.options.name);
     co_return status;
   }
-  RelayedMetadata relayed_metadata(loop);
-  // Outdated records could elect a stale copy, and make this node's current ones look redundant.
-  // A node without copies would answer for those that it had as a lost disk.
-  Status recovery_status;
-  const auto check_and_publish_view = [&](const std::shared_ptr<const ClusterView>& view) {
-    if (view->cluster && fence_.cluster_id == 0) {
-      recovery_status = saved_metadata_.CheckRecoverySource(*view->cluster, state_.options.name);
-    }
-    if (recovery_status) return PublishView(view);
-    loop.cluster.changed().NotifyAll();
-  };
+  RelayedMetadata relayed_metadata(loop, [&] { return saved_metadata_.ListRecords(metadata); });
   TaskScope scope(loop.runtime);
-  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata, check_and_publish_view));
+  scope.Spawn(WatchCluster(loop.runtime, relayed_metadata,
+                           std::bind_front(&Node::CheckAndPublishView, this)));
   const NodeOptions& options = state_.options;
   scope.Spawn(RunPlanner(loop.runtime, *loop.metadata, loop.cluster, options.name,
                          options.primary_spread_delay));
@@ -205,26 +265,27 @@ Task<Status> Node::RegisterAndRunCopies(const DataDirectoryContents& contents) {
   scope.Spawn(MonitorDomainSharing(loop));
   scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
+  scope.Spawn(SupersedeLostVoters(loop));
+  scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
+  if (has_stop_record) scope.Spawn(DeleteStopRecordOnceRegistered(loop));
+  co_return co_await Race(loop.runtime, WaitForRegistrationLoss(loop, revision),
+                          ExchangeRollbackReports());
+}
+
+Task<Status> Node::RunCopies(const DataDirectoryContents& contents) {
+  NodeLoop& loop = control_loop();
+  TaskScope scope(loop.runtime);
+  if (directory_.cluster_id() != 0) scope.Spawn(StartWithoutEtcd());
   scope.Spawn(BalanceMemory(loop));
   scope.Spawn(MonitorOverload(loop));
   scope.Spawn(RunMessageLinks(loop));
-  scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
-
-  const auto run_copies = [&]() -> Task<Status> {
-    while (!loop.cluster.view()->cluster) {
-      CO_RETURN_IF_ERROR(recovery_status);
-      co_await loop.cluster.changed().Wait();
-    }
-    const ClusterRecord cluster = *loop.cluster.view()->cluster;
-    if (directory_.cluster_id() == 0) {
-      CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
-    }
-    CopySupervisor supervisor(loop, directory_, cluster, contents);
-    co_return std::unexpected(co_await supervisor.Run());
-  };
-  co_return co_await Race(
-      loop.runtime, run_copies(),
-      Race(loop.runtime, WaitForRegistrationLoss(loop, revision), ExchangeRollbackReports()));
+  while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
+  const ClusterRecord cluster = *loop.cluster.view()->cluster;
+  if (directory_.cluster_id() == 0) {
+    CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
+  }
+  CopySupervisor supervisor(loop, directory_, cluster, contents, last_stop_.value_or(StopRecord{}));
+  co_return std::unexpected(co_await supervisor.Run());
 }
 
 Task<Status> Node::WaitForShutdown() {

@@ -12,6 +12,7 @@
 #include "node/supervision/data_directory.h"
 #include "node/supervision/fenced_metadata.h"
 #include "node/supervision/saved_metadata.h"
+#include "node/supervision/stop_record.h"
 
 namespace pinkv {
 
@@ -24,7 +25,7 @@ class Node {
   Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
        const MetadataStoreFactory& create_metadata_store);
 
-  // Run it once, on the first runtime. It waits for etcd and for `pinkv init` as long as necessary.
+  // Run it once, on the first runtime. It waits for `pinkv init`, and for etcd or most nodes.
   // Succeeds after RequestShutdown; an error means that the node must not run.
   Task<Status> Run();
 
@@ -59,11 +60,16 @@ class Node {
  private:
   NodeLoop& control_loop() { return *loops_[kControlLoopIndex]; }
 
-  void PublishView(const std::shared_ptr<const ClusterView>& view);
+  void CheckAndPublishView(const std::shared_ptr<const ClusterView>& view);
+  void PublishView(const std::shared_ptr<const ClusterView>& view, bool is_provisional);
+  // Publishes the newest saved records of most nodes, unless the node registers soon.
+  Task<> StartWithoutEtcd();
+  Task<Status> PublishProvisionalView();
   // Reports a rollback of etcd that this node detects. Returns only an error, for a rollback that
   // only another node has detected: this one may have acted on the outdated records.
   Task<Status> ExchangeRollbackReports();
-  Task<Status> RegisterAndRunCopies(const DataDirectoryContents& contents);
+  Task<Status> RegisterAndFollowEtcd(const DataDirectoryContents& contents);
+  Task<Status> RunCopies(const DataDirectoryContents& contents);
   Task<Status> WaitForShutdown();
 
   NodeState state_;
@@ -72,8 +78,10 @@ class Node {
   MetadataFence fence_;
   Condition etcd_mismatch_{state_.conditions.GetNodeScope(), "etcd_mismatch", Severity::kUnhealthy};
   bool has_left_topology_ = false;
+  bool has_etcd_view_ = false;  // Accepted or not.
   bool has_detected_rollback_ = false;
-  Status reported_rollback_;
+  Status exit_status_;  // Of a view with which the node must not run.
+  Result<StopRecord> last_stop_;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
   std::unique_ptr<MetadataStore> unfenced_metadata_;  // Of the control loop.
 };

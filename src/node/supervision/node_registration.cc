@@ -18,10 +18,10 @@ constexpr Duration kConnectTimeout = 750ms;
 constexpr Duration kSecretProofDelay = 2s;
 
 // Before the shards are placed, the registered node may be the one that has the wrong secret.
-Task<Status> CheckClusterSecret(NodeLoop& loop) {
+Task<Status> CheckClusterSecret(NodeLoop& loop, MetadataStore& metadata) {
   const MonotonicTime deadline = loop.runtime.Now() + kSecretProofDelay;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
+    CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(metadata));
     if (view.placements.empty()) co_return {};
     Status status = CheckSecretProofs(view, loop.GetNodeCredentials().cluster_secret);
     if (status || loop.runtime.Now() >= deadline) co_return status;
@@ -62,9 +62,9 @@ bool ContainsCopy(const DataDirectoryContents& contents, ShardId shard, CopyId c
 
 // The silent holder of the name may be paused. This node's new copies would supersede its intact
 // ones, and the seal rule would count that disk as the one that a shard may lose.
-Task<Status> CheckDiskIsNotExpected(NodeLoop& loop, NodeRecord stored,
+Task<Status> CheckDiskIsNotExpected(NodeLoop& loop, MetadataStore& metadata, NodeRecord stored,
                                     const DataDirectoryContents& contents) {
-  CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
+  CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(metadata));
   const auto expected_copies = ListExpectedCopies(view, stored);
   const auto is_present = [&](const auto& entry) {
     return ContainsCopy(contents, entry.first, entry.second);
@@ -79,18 +79,20 @@ Task<Status> CheckDiskIsNotExpected(NodeLoop& loop, NodeRecord stored,
       loop.node.options.data_directory);
 }
 
-Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluster_id,
-                                           const DataDirectoryContents& contents) {
-  CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(*loop.metadata, ClusterRecord{}));
+Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, MetadataStore& metadata,
+                                           uint64_t bound_cluster_id,
+                                           const DataDirectoryContents& contents,
+                                           bool may_have_stop_id) {
+  CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(metadata, ClusterRecord{}));
   const bool is_initialized = cluster.revision != 0;
   CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
                                     is_initialized ? std::optional(cluster.record) : std::nullopt));
   if (!is_initialized) LogInfo("the cluster is not initialized yet; waiting for `pinkv init`");
-  if (bound_cluster_id == 0) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop));
+  if (bound_cluster_id == 0) CO_RETURN_IF_ERROR(co_await CheckClusterSecret(loop, metadata));
 
   const NodeInfo& info = loop.node.info;
   NodeRecord record{.name = info.name, .seed_endpoint = info.seed_endpoint, .zone = info.zone};
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(*loop.metadata, record));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await FetchRecordOr(metadata, record));
   record.format_level = loop.node.options.format_level;
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   record.host_id = loop.node.options.host_id;
@@ -101,11 +103,19 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, uint64_t bound_cluste
   record.is_lost = stored.record.is_lost;
   if (stored.record.seed_endpoint != record.seed_endpoint) {
     CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
-    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotExpected(loop, stored.record, contents));
+    CO_RETURN_IF_ERROR(co_await CheckDiskIsNotExpected(loop, metadata, stored.record, contents));
   }
-  if (is_initialized) CO_RETURN_IF_ERROR(co_await ExcludeOldReleases(loop, cluster));
-  if (stored.revision != 0 && stored.record == record) co_return stored.revision;
-  co_return co_await SwapRecord(*loop.metadata, record, stored.revision);
+  if (is_initialized) CO_RETURN_IF_ERROR(co_await ExcludeOldReleases(loop, metadata, cluster));
+  // Without a write, a late swap or a stale read could leave a stop id in etcd.
+  if (stored.revision != 0 && stored.record == record && !may_have_stop_id) {
+    co_return stored.revision;
+  }
+  Result<Revision> revision = co_await SwapRecord(metadata, record, stored.revision);
+  // After a swap with an unknown outcome, the next attempt may find the id removed.
+  if (stored.record.stop_id != 0 && (revision || revision.error().code != ErrorCode::kConflict)) {
+    loop.node.removed_stop_id = stored.record.stop_id;
+  }
+  co_return revision;
 }
 
 bool IsTransient(ErrorCode code) {
@@ -122,11 +132,13 @@ Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterReco
                    cluster ? fmt::format("cluster {}", cluster->cluster_id) : "no cluster");
 }
 
-Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id,
-                                    const DataDirectoryContents& contents) {
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, MetadataStore& metadata,
+                                    uint64_t bound_cluster_id,
+                                    const DataDirectoryContents& contents, bool may_have_stop_id) {
   MonotonicTime next_warning_time = loop.runtime.Now();
   while (true) {
-    Result<Revision> revision = co_await AttemptRegistration(loop, bound_cluster_id, contents);
+    Result<Revision> revision =
+        co_await AttemptRegistration(loop, metadata, bound_cluster_id, contents, may_have_stop_id);
     if (revision || !IsTransient(revision.error().code)) co_return revision;
     if (loop.runtime.Now() >= next_warning_time) {
       LogWarning("cannot register the node, retrying: {}", revision.error());
@@ -134,6 +146,25 @@ Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id,
     }
     co_await loop.runtime.Sleep(kRetryDelay);
   }
+}
+
+Status CheckCanStartWithoutEtcd(const NodeState& node, const ClusterView& view) {
+  const auto entry = view.nodes.find(node.info.name);
+  if (!view.IsFormatLevel5Enabled() || entry == view.nodes.end()) {
+    return MakeError(ErrorCode::kUnavailable, "it has no saved records of format level {}",
+                     kVersion05FormatLevel);
+  }
+  const NodeRecord& record = entry->second.record;
+  if (record.seed_endpoint != node.info.seed_endpoint || record.zone != node.info.zone ||
+      record.host_id != node.options.host_id) {
+    return MakeError(ErrorCode::kConflict,
+                     "its name is registered at {}, in zone {:?} and with host-id {:?}",
+                     record.seed_endpoint.ToString(), record.zone, record.host_id);
+  }
+  if (!record.lost_copies.empty()) {
+    return MakeError(ErrorCode::kConflict, "its disk is declared lost");
+  }
+  return {};
 }
 
 Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision) {

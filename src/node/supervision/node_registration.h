@@ -16,8 +16,12 @@ Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterReco
 // CheckClusterId does, if a node with this name is running at another address, or if the data
 // directory is new and the node lacks the cluster's secret. Also fails if the name is registered at
 // another address with copies that are neither in `contents` nor declared lost.
-Task<Result<Revision>> RegisterNode(NodeLoop& loop, uint64_t bound_cluster_id,
-                                    const DataDirectoryContents& contents);
+Task<Result<Revision>> RegisterNode(NodeLoop& loop, MetadataStore& metadata,
+                                    uint64_t bound_cluster_id,
+                                    const DataDirectoryContents& contents, bool may_have_stop_id);
+
+// Succeeds if `view` shows that a registration would change nothing on which the shards depend.
+Status CheckCanStartWithoutEtcd(const NodeState& node, const ClusterView& view);
 
 // Fails once another process has registered this node's name after `revision`. Never succeeds.
 Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision);

@@ -44,10 +44,11 @@ Task<Status> CheckIsStoppedOrUpgraded(Runtime& runtime, const NodeRecord& node,
 
 }  // namespace
 
-Task<Status> ExcludeOldReleases(NodeLoop& loop, Versioned<ClusterRecord> cluster) {
+Task<Status> ExcludeOldReleases(NodeLoop& loop, MetadataStore& metadata,
+                                Versioned<ClusterRecord> cluster) {
   if (GetRequiredFormatLevel(cluster.record) >= kVersion04FormatLevel) co_return {};
   CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
-                      co_await loop.metadata->List(std::string(kKeyPrefix<NodeRecord>)));
+                      co_await metadata.List(std::string(kKeyPrefix<NodeRecord>)));
   ClusterView view;
   view.ApplyChanges(snapshot.entries);
   std::vector<NodeRecord> old_nodes;
@@ -61,7 +62,7 @@ Task<Status> ExcludeOldReleases(NodeLoop& loop, Versioned<ClusterRecord> cluster
         co_await CheckIsStoppedOrUpgraded(loop.runtime, node, reports.at(node.name)));
   }
   cluster.record.min_format_level = kVersion04FormatLevel;
-  CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, cluster.record, cluster.revision));
+  CO_RETURN_IF_ERROR(co_await SwapRecord(metadata, cluster.record, cluster.revision));
   LogInfo("no node below format level {} is running, and none can start any more",
           kVersion04FormatLevel);
   co_return {};

@@ -9,6 +9,7 @@ namespace pinkv {
 // kUnsupportedVersion if a node below that level is running, and with kUnavailable while the
 // release of a running node is unknown. If none is running, it records the level in etcd, so that
 // none can start.
-Task<Status> ExcludeOldReleases(NodeLoop& loop, Versioned<ClusterRecord> cluster);
+Task<Status> ExcludeOldReleases(NodeLoop& loop, MetadataStore& metadata,
+                                Versioned<ClusterRecord> cluster);
 
 }  // namespace pinkv

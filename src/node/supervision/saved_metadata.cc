@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/serialization.h"
 #include "cluster/membership/shard_metadata.h"
+#include "cluster/metadata/view_records.h"
 #include "cluster/placement/export_selection.h"
 
 namespace pinkv {
@@ -14,7 +15,6 @@ namespace {
 
 constexpr uint32_t kSavedMetadataFormatVersion = 1;
 constexpr Duration kSaveInterval = 500ms;
-constexpr size_t kRecordsPerYield = 8;
 constexpr size_t kStateFileHeaderBytes = 20;
 constexpr size_t kMaxLengthPrefixBytes = 10;
 // Replacing the file needs free space. So the records take its first third, and the padding is a
@@ -58,15 +58,6 @@ Task<Status> WriteReserve(FileSystem& file_system, std::string path, std::string
   co_return co_await file->Write(
       offset, EncodeStateFile(kSavedMetadataFormatVersion, records, bytes.size() - offset),
       WriteMode::kDurable);
-}
-
-template <typename Id, typename Record>
-Task<> EncodeRecords(Runtime& runtime, const std::map<Id, Versioned<Record>>& records,
-                     std::vector<MetadataEntry>& entries) {
-  for (const auto& [id, entry] : records) {
-    entries.push_back({GetRecordKey(entry.record), EncodeRecord(entry.record), entry.revision});
-    if (entries.size() % kRecordsPerYield == 0) co_await runtime.Yield();
-  }
 }
 
 // Other writes, or `etcdutl snapshot restore --bump-revision`, can carry a restored etcd past the
@@ -116,24 +107,17 @@ std::optional<std::string> FindRollback(const ClusterView& view, const ClusterVi
   return FindOlderRecord(view, seen_view);
 }
 
-}  // namespace
-
-MetadataEntry FindNewestRecord(const ClusterView& view) {
-  MetadataEntry newest{.key = std::string(kKeyPrefix<ClusterRecord>),
-                       .revision = view.cluster_revision};
-  const auto visit_records = [&](const auto& records) {
-    for (const auto& [id, entry] : records) {
-      if (entry.revision > newest.revision) {
-        newest = {.key = GetRecordKey(entry.record), .revision = entry.revision};
-      }
-    }
-  };
-  visit_records(view.nodes);
-  visit_records(view.shards);
-  visit_records(view.placements);
-  visit_records(view.routes);
-  return newest;
+// A deposed etcd leader can list old records, but cannot commit the barrier.
+Task<Result<MetadataSnapshot>> ListAfterBarrier(MetadataStore& metadata) {
+  CO_ASSIGN_OR_RETURN(const Revision revision, co_await metadata.Commit(MakeReadBarrier()));
+  CO_ASSIGN_OR_RETURN(MetadataSnapshot snapshot,
+                      co_await metadata.List(std::string(kMetadataPrefix)));
+  if (snapshot.revision >= revision) co_return snapshot;
+  co_return MakeError(ErrorCode::kUnavailable, "etcd listed revision {} after revision {}",
+                      snapshot.revision, revision);
 }
+
+}  // namespace
 
 SavedMetadata::SavedMetadata(Runtime& runtime, std::string data_directory)
     : runtime_(runtime),
@@ -160,6 +144,22 @@ Task<Result<std::vector<MetadataEntry>>> SavedMetadata::Load() {
   co_return entries;
 }
 
+Task<Result<MetadataSnapshot>> SavedMetadata::ListRecords(MetadataStore& metadata) const {
+  CO_ASSIGN_OR_RETURN(MetadataSnapshot snapshot,
+                      co_await metadata.List(std::string(kMetadataPrefix)));
+  if (snapshot.revision >= seen_->revision) co_return snapshot;
+  co_return co_await ListAfterBarrier(metadata);
+}
+
+Status SavedMetadata::AcceptBorrowedView(std::shared_ptr<const ClusterView> view) {
+  if (const std::optional<std::string> evidence = FindOlderRecord(*view, *seen_)) {
+    return MakeError(ErrorCode::kConflict, "another node follows an etcd that has lost writes: {}",
+                     *evidence);
+  }
+  seen_ = std::move(view);
+  return {};
+}
+
 Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
   if (!rollback_status_ || !view->cluster) return rollback_status_;
   const std::optional<std::string> evidence = FindRollback(*view, *seen_);
@@ -182,14 +182,7 @@ Status SavedMetadata::CheckNoRollback(std::shared_ptr<const ClusterView> view) {
 Task<Status> SavedMetadata::ReportRollback(MetadataStore& metadata, std::string node_name) const {
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
   const auto seen = seen_;
-  // A deposed etcd leader can list old records, but cannot commit the barrier.
-  CO_ASSIGN_OR_RETURN(const Revision revision, co_await metadata.Commit(MakeReadBarrier()));
-  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,
-                      co_await metadata.List(std::string(kMetadataPrefix)));
-  if (snapshot.revision < revision) {
-    co_return MakeError(ErrorCode::kUnavailable, "etcd listed revision {} after revision {}",
-                        snapshot.revision, revision);
-  }
+  CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot, co_await ListAfterBarrier(metadata));
   ClusterView view{.revision = snapshot.revision};
   view.ApplyChanges(snapshot.entries);
   if (view.rollback_report || !view.cluster || !seen->cluster ||
@@ -229,13 +222,7 @@ Task<> SavedMetadata::SaveChanges(ClusterViewCache& cluster) {
       co_await cluster.changed().Wait();
       continue;
     }
-    std::vector<MetadataEntry> entries = {
-        {GetRecordKey(*view->cluster), EncodeRecord(*view->cluster), view->cluster_revision}};
-    co_await EncodeRecords(runtime_, view->nodes, entries);
-    co_await EncodeRecords(runtime_, view->shards, entries);
-    co_await EncodeRecords(runtime_, view->placements, entries);
-    co_await EncodeRecords(runtime_, view->routes, entries);
-    std::string records = Encode(entries);
+    std::string records = Encode(co_await EncodeViewRecords(runtime_, *view));
     Status status = co_await file_.Write(records, kFileSizeFactor * GetReserveOffset(records));
     if (!status && status.error().code == ErrorCode::kNoSpace) {
       status = co_await WriteReserve(runtime_.file_system(), path_, std::move(records));

@@ -1,5 +1,5 @@
-// A node's durable copy of the records in etcd. It reveals an etcd that has lost writes, and is the
-// input of `pinkv recover-etcd`. It may lag behind etcd.
+// A node's durable copy of the records in etcd. It reveals an etcd that has lost writes, lets the
+// node start without etcd, and is the input of `pinkv recover-etcd`. It may lag behind etcd.
 #pragma once
 
 #include <memory>
@@ -10,16 +10,22 @@
 
 namespace pinkv {
 
-// The key and revision of the record that was written last. Operations expire, so they do not
-// count.
-MetadataEntry FindNewestRecord(const ClusterView& view);
-
 class SavedMetadata {
  public:
   SavedMetadata(Runtime& runtime, std::string data_directory);
 
   // The saved records, without operations. There are none if the file is missing or damaged.
   Task<Result<std::vector<MetadataEntry>>> Load();
+
+  // The loaded records, or the last view that has passed one of the checks below.
+  const std::shared_ptr<const ClusterView>& newest_view() const { return seen_; }
+
+  // Lists all records. A listing that is older than newest_view() is no stale read.
+  Task<Result<MetadataSnapshot>> ListRecords(MetadataStore& metadata) const;
+
+  // Takes the records of another node, unless one is older than the loaded one. Call it before the
+  // first CheckNoRollback.
+  Status AcceptBorrowedView(std::shared_ptr<const ClusterView> view);
 
   // Fails if `view`, or one of its records, is older than the loaded records or than a view that
   // passed before. Every later call then fails too, because a restored etcd reuses revisions.

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <filesystem>
 #include <functional>
 #include <span>
 #include <utility>
@@ -231,7 +232,10 @@ Task<Result<uint32_t>> FindHighestCopyPort(Runtime& runtime, const LocalLayout& 
 
 Task<Status> StartOneNode(Runtime& runtime, const LocalLayout& layout, uint32_t index,
                           Duration timeout) {
-  CO_RETURN_IF_ERROR(CheckEtcdIsRunning(layout));
+  // A node with saved records starts without etcd.
+  if (!std::filesystem::exists(layout.GetNodeDirectory(index) + "/metadata")) {
+    CO_RETURN_IF_ERROR(CheckEtcdIsRunning(layout));
+  }
   CO_ASSIGN_OR_RETURN(const NodeConfiguration configuration, LoadSharedConfiguration(layout));
   CO_RETURN_IF_ERROR(co_await CheckPortIsFree(runtime, layout.GetSeedEndpoint(index)));
   CO_RETURN_IF_ERROR(SaveLocalLayout(layout));

@@ -76,7 +76,7 @@ Task<> SimulatedNode::RunProcess() {
   simulation_.clock().ScheduleAfter(0s, [this] {
     if (!is_running() || !process_.empty()) return;
     Crash();
-    simulation_.clock().ScheduleAfter(kRestartDelay, [this] { Start(); });
+    if (restarts_) simulation_.clock().ScheduleAfter(kRestartDelay, [this] { Start(); });
   });
 }
 

@@ -32,6 +32,8 @@ class SimulatedNode {
 
   // The process reports this resident size from its next start on. 0 stands for unknown.
   void set_resident_bytes(uint64_t resident_bytes) { resident_bytes_ = resident_bytes; }
+  // Whether it is started again after an exit.
+  void set_restarts(bool restarts) { restarts_ = restarts; }
   // These take effect at its next start.
   void set_format_level(uint32_t format_level) { options_.format_level = format_level; }
   void set_memory_bytes(uint64_t memory_bytes) { options_.memory_bytes = memory_bytes; }
@@ -74,6 +76,7 @@ class SimulatedNode {
   std::set<std::string> corrupted_directories_;
   uint64_t resident_bytes_ = 0;
   bool is_stopping_ = false;
+  bool restarts_ = true;
   std::unique_ptr<Node> node_;
   TaskScope process_;
 };

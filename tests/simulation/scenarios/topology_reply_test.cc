@@ -62,13 +62,14 @@ TEST(TopologyReplyScenario, NodeWithoutEtcdLearnsOfAFailoverFromOtherNodes) {
   EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", "INFO"}), HasSubstr("cluster_known_nodes:3"));
 }
 
-TEST(TopologyReplyScenario, NodeThatHasNotReadEtcdDescribesNoTopology) {
+TEST(TopologyReplyScenario, NodeThatHasNeverReadEtcdDescribesNoTopology) {
   TopologyScenario scenario("starting seed");
   SimulatedNode& seed = scenario.FindSpareNode();
   seed.Crash();
+  seed.disk().Wipe();
   scenario.metadata().SetAvailable(false);
   seed.Start();
-  scenario.RunFor(1s);
+  scenario.RunFor(5s);
   for (const char* subcommand : {"SLOTS", "SHARDS", "NODES"}) {
     EXPECT_THAT(scenario.CallSeed(seed, {"CLUSTER", subcommand}), HasSubstr("CLUSTERDOWN"));
   }
