@@ -33,6 +33,11 @@ EXACT_REQUESTS = parse_requests(f"""
     client getname | client setname name | client getname | client setname "a b"
     client setinfo lib-name library | client no-evict off | client no-touch off
     client capa unknown | client kill id 999999
+    multi | blpop {{e}}1 {{e}}2 0 | blmove {{e}}1 {{e}}2 left left 0 | brpoplpush {{e}}1 {{e}}2 0
+    blmpop 0 1 {{e}}1 left | bzpopmin {{e}}1 0 | bzmpop 0 1 {{e}}1 min | rpush {{e}}2 x
+    brpop {{e}}2 0 | exec
+    blmpop x 0 {{e}}1 left | blmpop x 1 {{e}}1 up | blmpop 0 2 {{e}}1 left | blpop {{e}}1 -0.0001e4
+    eval "return {{redis.call('blpop', 'e', 0), redis.call('brpoplpush', 'e', 'e', 0)}}" 1 e
     client unblock 999999 | client unblock x | client unblock 1 x | client unblock 1 error x
     scan 0 type list | scan 0 type STREAM | scan 0 type other | scan 0 type string type list
     set "" 1 | keys ** | keys "" | del "" | config get MAXMEMORY-policy | command getkeys eval x 0

@@ -1,5 +1,7 @@
 """Queue libraries deliver everything that they have accepted, while their slot moves."""
 
+import os
+import signal
 import subprocess
 import threading
 from contextlib import ExitStack, contextmanager
@@ -31,7 +33,9 @@ class JobQueue:
     def run_process(self, role):
         numbers = self.queued if role == "produce" else self.finished
         command = [*self.command, role, *self.cluster.get_seeds()]
-        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+        )
         reader = threading.Thread(target=lambda: numbers.extend(map(int, process.stdout)))
         reader.start()
         with process:
@@ -41,7 +45,7 @@ class JobQueue:
             finally:
                 process.stdin.close()
                 reader.join(60)
-                process.kill()
+                os.killpg(process.pid, signal.SIGKILL)
 
     def wait_for_progress(self):
         minimum = len(self.finished) + 100

@@ -16,6 +16,8 @@ using enum Direction;
 
 // Up to this many elements go by one record each. A push then never writes into a tombstone.
 constexpr uint64_t kMaxUntrimmedCount = 16;
+// A scan passes so many entries in the time of a rank query.
+constexpr uint64_t kMaxSkippedCount = 64;
 // A command that would change more entries, or move more bytes, rewrites the list instead. That
 // leaves room for the other commands of a transaction.
 constexpr uint64_t kMaxChangedEntryCount = kMaxTransactionMemberCount / 2;
@@ -90,11 +92,43 @@ ReadyOrTask<Status> List::Scan(RankRange range, Direction direction, ElementVisi
   return Status();
 }
 
+ReadyOrTask<Status> List::ScanEntries(RankRange range, Direction direction,
+                                      KeySpaceView::Visitor visit) const {
+  const uint64_t skipped_count = direction == kAscending ? range.begin : size() - range.end;
+  if (skipped_count <= kMaxSkippedCount) return indexed_->ScanRanks(range, direction, visit);
+  return ScanFromEstimate(range, direction, visit);
+}
+
+// Without LINSERT and LREM the estimate is exact, and its rank costs far less than a search by
+// rank.
+Task<Status> List::ScanFromEstimate(RankRange range, Direction direction,
+                                    KeySpaceView::Visitor visit) const {
+  Result<range::RankedKey> start =
+      co_await EstimateKey(direction == kAscending ? range.begin : range.end);
+  if (start) co_return co_await indexed_->ScanRanks(range, direction, visit, *std::move(start));
+  // The scan may not need the elements that are lost.
+  if (start.error().code != ErrorCode::kDataLoss) co_return std::unexpected(start.error());
+  co_return co_await indexed_->ScanRanks(range, direction, visit);
+}
+
+Task<Result<range::RankedKey>> List::EstimateKey(uint64_t rank) const {
+  CO_ASSIGN_OR_RETURN(const ListPosition head, co_await FindEndPosition(kAscending));
+  CO_ASSIGN_OR_RETURN(const ListPosition tail, co_await FindEndPosition(kDescending));
+  const PositionKey key(head + (tail - head) / (size() - 1) * rank);
+  CO_ASSIGN_OR_RETURN(const uint64_t exact_rank, co_await indexed_->CountBelow(key.view()));
+  co_return range::RankedKey{std::string(key.view()), exact_rank};
+}
+
+ReadyOrTask<Result<ListPosition>> List::FindEndPosition(Direction end) const {
+  if (const auto key = indexed_->FindCachedEndKey(end)) return PositionKey::Decode(*key);
+  return ReadPosition(end == kAscending ? 0 : size() - 1);
+}
+
 Task<Status> List::ScanIndexed(RankRange range, Direction direction, ElementVisitor visit) const {
   const auto visit_entry = [&](std::string_view, std::string_view element) {
     return visit(element);
   };
-  co_return co_await indexed_->ScanRanks(range, direction, visit_entry);
+  co_return co_await ScanEntries(range, direction, visit_entry);
 }
 
 Task<Result<ListPosition>> List::ReadPosition(uint64_t rank) const {
@@ -103,8 +137,7 @@ Task<Result<ListPosition>> List::ReadPosition(uint64_t rank) const {
     position = PositionKey::Decode(key);
     return true;
   };
-  CO_RETURN_IF_ERROR(
-      co_await indexed_->ScanRanks({rank, rank + 1}, GetNearerEnd(rank), decode_key));
+  CO_RETURN_IF_ERROR(co_await ScanEntries({rank, rank + 1}, GetNearerEnd(rank), decode_key));
   co_return position;
 }
 
@@ -127,8 +160,7 @@ ReadyOrTask<Status> List::Push(Direction end, std::string_view element) {
 }
 
 Task<Status> List::PushAfterScan(Direction end, std::string_view element) {
-  CO_ASSIGN_OR_RETURN(end_positions_[std::to_underlying(end)],
-                      co_await ReadPosition(end == kAscending ? 0 : size() - 1));
+  CO_ASSIGN_OR_RETURN(end_positions_[std::to_underlying(end)], co_await FindEndPosition(end));
   co_return co_await Push(end, element);
 }
 
@@ -150,7 +182,7 @@ Task<Status> List::PopIndexed(Direction end, uint64_t count, ElementVisitor visi
     positions.push_back(PositionKey::Decode(key));
     return visit(element);
   };
-  CO_RETURN_IF_ERROR(co_await indexed_->ScanRanks(range, end, visit_entry));
+  CO_RETURN_IF_ERROR(co_await ScanEntries(range, end, visit_entry));
   for (const ListPosition position : positions) RemoveEntry(position);
   co_return {};
 }
@@ -189,8 +221,13 @@ ReadyOrTask<Status> List::Insert(uint64_t rank, std::string_view element) {
 }
 
 Task<Status> List::InsertBetween(uint64_t rank, std::string_view element) {
-  CO_ASSIGN_OR_RETURN(const ListPosition lower, co_await ReadPosition(rank - 1));
-  CO_ASSIGN_OR_RETURN(const ListPosition upper, co_await ReadPosition(rank));
+  ListPosition lower = 0;
+  ListPosition upper = 0;
+  const auto shift_positions = [&](std::string_view key, std::string_view) {
+    lower = std::exchange(upper, PositionKey::Decode(key));
+    return true;
+  };
+  CO_RETURN_IF_ERROR(co_await ScanEntries({rank - 1, rank + 1}, kAscending, shift_positions));
   // The reads of an aborted transaction are meaningless.
   CO_RETURN_IF_ERROR(context_.transaction.CheckCanCommit());
   if (upper - lower > 1) {
@@ -224,7 +261,7 @@ Task<Result<bool>> List::SpreadNeighbors(uint64_t rank) {
       return entries.size_bytes() + element.size() <= kMaxMovedBytes &&
              entries.Add({.name = key, .value = element});
     };
-    CO_RETURN_IF_ERROR(co_await indexed_->ScanRanks(window, kAscending, add_entry));
+    CO_RETURN_IF_ERROR(co_await ScanEntries(window, kAscending, add_entry));
     CO_RETURN_IF_ERROR(entries.CheckSize());
     if (entries.members().size() < window.size()) co_return false;
     context_.transaction.runtime().ReachProbe("list.neighbors_spread");
@@ -284,7 +321,7 @@ Task<Result<uint64_t>> List::RemoveIndexedOccurrences(std::string_view element, 
     if (++match_count <= kMaxChangedEntryCount) positions.push_back(PositionKey::Decode(key));
     return match_count < max_count;
   };
-  CO_RETURN_IF_ERROR(co_await indexed_->ScanRanks(ranks(), direction, visit_entry));
+  CO_RETURN_IF_ERROR(co_await ScanEntries(ranks(), direction, visit_entry));
   if (match_count == scanned_count) {
     CO_RETURN_IF_ERROR(co_await Trim(direction, match_count));
   } else if (match_count == positions.size()) {

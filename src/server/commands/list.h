@@ -73,6 +73,13 @@ class List {
   void InsertEntry(ListPosition position, std::string_view element);
   void RemoveEntry(ListPosition position);
 
+  ReadyOrTask<Status> ScanEntries(RankRange range, Direction direction,
+                                  KeySpaceView::Visitor visit) const;
+  Task<Status> ScanFromEstimate(RankRange range, Direction direction,
+                                KeySpaceView::Visitor visit) const;
+  // A key near `rank`, by interpolation between the ends, and its exact rank.
+  Task<Result<range::RankedKey>> EstimateKey(uint64_t rank) const;
+  ReadyOrTask<Result<ListPosition>> FindEndPosition(Direction end) const;
   Task<Status> ScanIndexed(RankRange range, Direction direction, ElementVisitor visit) const;
   Task<Result<ListPosition>> ReadPosition(uint64_t rank) const;
   Task<Status> PushAfterScan(Direction end, std::string_view element);

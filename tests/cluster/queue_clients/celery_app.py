@@ -27,9 +27,6 @@ SEEDS = [redis.cluster.ClusterNode(*seed.split(":")) for seed in sys.argv[2:]]
 class PrimaryConnection(redis.Connection):
     """Connects to the primary of PREFIX, and again after a redirect."""
 
-    def __init__(self, **options):
-        super().__init__(**options | {"retry": Retry(ConstantBackoff(0.1), retries=100)})
-
     def _connect(self):
         try:
             with redis.RedisCluster(startup_nodes=SEEDS, socket_timeout=1) as cluster:
@@ -51,6 +48,11 @@ class Transport(redis_transport.Transport):
     class Channel(redis_transport.Channel):
         connection_class = PrimaryConnection
 
+        # A worker stops polling if a retry hides the failure of an asynchronous connection.
+        def _connparams(self, asynchronous=False):
+            retry = Retry(ConstantBackoff(0.1), retries=0 if asynchronous else 100)
+            return super()._connparams(asynchronous) | {"retry": retry}
+
 
 app = Celery("jobs", broker="redis://")
 app.conf.update(
@@ -66,7 +68,7 @@ def print_number(number):
 
 
 def stop_at_end_of_input():
-    sys.stdin.read()
+    os.read(0, 1)  # A fork would inherit the lock of sys.stdin.
     os.kill(os.getpid(), signal.SIGTERM)
 
 

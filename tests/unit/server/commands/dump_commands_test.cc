@@ -138,6 +138,7 @@ TEST_F(DumpTest, RestoresCompactEncodings) {
 
 TEST_F(DumpTest, RestoresEveryEncodingOfAList) {
   uses_format_level_5 = true;
+  std::minstd_rand random(1);
   // Each sequence holds "a" and 5, and has its length before it.
   const std::string ziplist =
       "\x10\x10\0\0\0\x0d\0\0\0\x02\0\0\x01"
@@ -152,6 +153,14 @@ TEST_F(DumpTest, RestoresEveryEncodingOfAList) {
         {fmt::format("\x12\x03\x02{0}\x01\x01z\x02{0}", listpack), "[a 5 z a 5]"}}) {
     for (size_t size = 1; size < content.size(); ++size) {
       EXPECT_EQ(Restore(AppendRdbTrailer(content.substr(0, size))), "-ERR Bad data format") << size;
+    }
+    for (int round = 0; round < 3000; ++round) {
+      std::string mutated = content;
+      for (int count = 0; count <= round % 3; ++count) {
+        mutated[1 + random() % (content.size() - 1)] = static_cast<char>(random());
+      }
+      ASSERT_THAT(Restore(AppendRdbTrailer(mutated)),
+                  testing::AnyOf("+OK", testing::StartsWith("-ERR ")));
     }
     EXPECT_EQ(Restore(AppendRdbTrailer(content)), "+OK");
     EXPECT_EQ(Execute("lrange a 0 -1"), elements);
