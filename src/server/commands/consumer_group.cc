@@ -293,7 +293,12 @@ Task<Result<StreamIdRange>> ConsumerGroup::ReadPendingBounds() const {
           DecodeStreamKey(key.substr(prefix_.size()));
       return false;
     };
-    CO_RETURN_IF_ERROR(co_await space.ScanSelection(selection, direction, 1, take_id));
+    const std::optional<std::string_view> end_key = space.FindCachedEndKey(direction);
+    if (end_key && end_key->starts_with(prefix_)) {
+      take_id(*end_key, {});
+    } else {
+      CO_RETURN_IF_ERROR(co_await space.ScanSelection(selection, direction, 1, take_id));
+    }
   }
   co_return bounds;
 }

@@ -75,10 +75,15 @@ Task<Status> WritePendingSummary(CommandContext& context, const ConsumerGroup& g
   WriteStreamId(reply, bounds.last);
   DeferredArray owners(context);
   CO_ASSIGN_OR_RETURN(KeySelection selection, co_await group.SelectConsumers());
-  while (selection.ranks.size() > 0) {
+  for (uint64_t remaining_count = total_count; remaining_count > 0 && selection.ranks.size() > 0;) {
     CO_ASSIGN_OR_RETURN(const auto consumers, co_await group.ReadConsumers(selection));
     for (const Consumer& consumer : consumers) {
-      CO_ASSIGN_OR_RETURN(const uint64_t count, co_await group.CountPending(&consumer));
+      // The last consumer has the rest.
+      uint64_t count = remaining_count;
+      if (count > 0 && (selection.ranks.size() > 0 || &consumer != &consumers.back())) {
+        CO_ASSIGN_OR_RETURN(count, co_await group.CountPending(&consumer));
+      }
+      remaining_count -= count;
       CO_RETURN_IF_ERROR(co_await PaceLoop(context));
       if (count == 0) continue;
       owners.CountElement();
