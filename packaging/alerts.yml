@@ -25,6 +25,16 @@ groups:
         expr: pinkv_condition{name="slots_lost"} == 1
         labels: {severity: critical}
         annotations: {summary: "Requests to some slots of shard {{ $labels.shard }} fail; pinkv status names them and the remedy"}
+      - alert: PinkvShardSaturated
+        expr: pinkv_condition{name="shard_saturated"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} cannot keep up with its requests; see pinkv top"}
+      - alert: PinkvHotSlot
+        expr: pinkv_shard_hot_slot
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Slot {{ $value }} saturates shard {{ $labels.shard }} and cannot be split; pinkv status names its key"}
       - alert: PinkvShardHasNoPrimary
         expr: max by (shard) (pinkv_copy_primary) == 0
         for: 30s

@@ -52,3 +52,13 @@ tests:
         exp_samples:
           - {labels: '{alertname="PinkvArchiveBehind",shard="1"}', value: 1}
           - {labels: '{alertname="PinkvArchiveGap",shard="2"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'pinkv_condition{name="shard_saturated",severity="warning",shard="1"}', values: "1x3"}
+      - {series: 'pinkv_shard_hot_slot{shard="1"}', values: "0x3"}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PinkvShardSaturated",shard="1"}', value: 1}
+          - {labels: '{alertname="PinkvHotSlot",shard="1"}', value: 1}

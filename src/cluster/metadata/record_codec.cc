@@ -19,9 +19,9 @@ constexpr int kRecordFormatVersion = 1;
 constexpr int kLevel4ClusterFormatVersion = 2;
 constexpr int kLevel5ClusterFormatVersion = 3;
 
-constexpr auto kOperationTypeNames =
-    std::to_array<std::string_view>({"sync", "migration", "replace-node", "failover", "drain-node",
-                                     "add-shard", "remove-shard", "rebalance"});
+constexpr auto kOperationTypeNames = std::to_array<std::string_view>(
+    {"sync", "migration", "replace-node", "failover", "drain-node", "add-shard", "remove-shard",
+     "rebalance", "resize", "relieve-shard"});
 constexpr auto kOperationStateNames =
     std::to_array<std::string_view>({"queued", "running", "succeeded", "failed", "cancelled"});
 
@@ -66,11 +66,12 @@ void to_json(Json& nlohmann_json_j, const ClusterRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_CLUSTER_FIELDS)
   if (nlohmann_json_t.archive) NLOHMANN_JSON_TO(archive)
   if (nlohmann_json_t.keyspace_events) NLOHMANN_JSON_TO(keyspace_events)
+  if (nlohmann_json_t.is_balancer_paused) NLOHMANN_JSON_TO(is_balancer_paused)
 }
 void from_json(const Json& nlohmann_json_j, ClusterRecord& nlohmann_json_t) {
   const ClusterRecord nlohmann_json_default_obj;
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, PINKV_CLUSTER_FIELDS, keyspace_events,
-                      archive)
+                      archive, is_balancer_paused)
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OperationCounterRecord, last_id)
@@ -78,7 +79,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_down, is_lost, format_level, is_stopping,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies, host_id,
-                                                boot_id, stop_id)
+                                                boot_id, stop_id, max_copy_count, is_memory_low)
 
 // An array, because every listing of the prefix includes all reservations.
 void to_json(Json& output, const PortReservation& reservation) {
@@ -126,11 +127,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryRequest, node, epoch)
 #define PINKV_REQUIRED_PLACEMENT_FIELDS id, nodes, primary_request
 void to_json(Json& nlohmann_json_j, const PlacementRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_REQUIRED_PLACEMENT_FIELDS, primary_load, pinned_epoch)
+  const PlacementRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(PINKV_JSON_TO_UNLESS_DEFAULT, saturated_epoch, is_saturation_steady)
 }
 void from_json(const Json& nlohmann_json_j, PlacementRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, PINKV_REQUIRED_PLACEMENT_FIELDS)
-  nlohmann_json_t.primary_load = nlohmann_json_j.value("primary_load", uint64_t{0});
-  nlohmann_json_t.pinned_epoch = nlohmann_json_j.value("pinned_epoch", Epoch{});
+  const PlacementRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, primary_load, pinned_epoch, saturated_epoch,
+                      is_saturation_steady)
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
@@ -146,12 +150,21 @@ void from_json(const Json& nlohmann_json_j, RoutingRecord& nlohmann_json_t) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyMove, shard, source_node, target_node, bytes, is_started)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OperationRecord, id, type, state, shard, slots,
-                                                source_node, target_node, attempt, bytes_done,
-                                                bytes_total, detail, created_at, finished_at, epoch,
-                                                moved_shards, excluded_nodes, slot_moves,
-                                                copy_moves, parent, needs_compaction,
-                                                needs_other_node)
+
+#define PINKV_OPERATION_FIELDS                                                               \
+  id, type, state, shard, slots, source_node, target_node, attempt, bytes_done, bytes_total, \
+      detail, created_at, finished_at, epoch, moved_shards, excluded_nodes, slot_moves,      \
+      copy_moves, parent, needs_compaction, needs_other_node
+#define PINKV_RESIZE_FIELDS added_shards, removed_shards, drained_nodes
+void to_json(Json& nlohmann_json_j, const OperationRecord& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, PINKV_OPERATION_FIELDS)
+  const OperationRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(PINKV_JSON_TO_UNLESS_DEFAULT, PINKV_RESIZE_FIELDS)
+}
+void from_json(const Json& nlohmann_json_j, OperationRecord& nlohmann_json_t) {
+  const OperationRecord nlohmann_json_default_obj;
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, PINKV_OPERATION_FIELDS, PINKV_RESIZE_FIELDS)
+}
 
 uint32_t GetRequiredFormatLevel(const ClusterRecord& record) {
   const bool has_level_4_content =

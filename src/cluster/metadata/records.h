@@ -64,6 +64,7 @@ struct ClusterRecord {
   uint32_t min_format_level = 0;
   std::optional<ArchiveSettings> archive{};
   std::optional<std::string> keyspace_events{};  // From CONFIG SET. Requires format level 5.
+  bool is_balancer_paused = false;  // By `pinkv balancer pause`. Requires format level 5.
 };
 
 // A data format is written only once every node has the level that introduced it.
@@ -94,6 +95,10 @@ struct NodeRecord {
   std::string boot_id{};
   // Nonzero from an orderly stop until the next start. See supervision/stop_record.h.
   uint64_t stop_id = 0;
+  // The copies whose indexes fit its memory; 0 if there is room for several more. The node itself
+  // writes these two, from format level 5 on.
+  uint32_t max_copy_count = 0;
+  bool is_memory_low = false;  // That many copies are placed on it.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -229,6 +234,9 @@ struct PlacementRecord {
   // The primary of this epoch is where `pinkv failover` put it, or on the same node. Only
   // `primary-spread-delay` lets the planner move it.
   Epoch pinned_epoch;
+  // The primary writes these two, from format level 5 on. See admin/saturation_monitor.h.
+  Epoch saturated_epoch{};            // The primary of this epoch cannot keep up with its requests.
+  bool is_saturation_steady = false;  // For so long, and on the same slots, that some should move.
 
   bool HasNode(std::string_view node) const { return std::ranges::count(nodes, node) > 0; }
 };
@@ -263,7 +271,10 @@ enum class OperationType {
   kDrainNode,
   kAddShard,
   kRemoveShard,
-  kRebalance
+  kRebalance,
+  // These two require format level 5.
+  kResize,
+  kRelieveShard
 };
 enum class OperationState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
 
@@ -303,15 +314,21 @@ struct OperationRecord {
   std::string detail;  // Why it waits, retries or failed.
   UnixMillis created_at = 0;
   UnixMillis finished_at = 0;
-  Epoch epoch;                              // Failover: the epoch whose primary was asked.
-  std::vector<ShardId> moved_shards;        // Replacement: the placements that it has changed.
-  std::vector<std::string> excluded_nodes;  // Unreachable when it was requested.
-  std::vector<SlotMove> slot_moves;         // Rebalance and shard removal.
-  std::vector<CopyMove> copy_moves;         // Rebalance.
-  OperationId parent;                       // Migration: the operation that started it, if any.
+  Epoch epoch;                        // Failover: the epoch whose primary was asked.
+  std::vector<ShardId> moved_shards;  // Replacement: the placements that it has changed.
+  // Unreachable when it was requested. The reconciler keeps them current if it has a plan.
+  std::vector<std::string> excluded_nodes;
+  // The current plan of a rebalance, resize, removal or relief. See placement/reconciler.h.
+  std::vector<SlotMove> slot_moves;
+  std::vector<CopyMove> copy_moves;
+  OperationId parent;             // The operation that started it, if any.
   bool needs_compaction = false;  // Sync: it may fit its receiver once the sources have compacted.
   // Sync, format level 5: its shard lacks a voter, and its receiver has long lacked disk space.
   bool needs_other_node = false;
+  // The target of a resize.
+  std::vector<ShardId> added_shards{};
+  std::vector<ShardId> removed_shards{};
+  std::vector<std::string> drained_nodes{};
 
   bool operator==(const OperationRecord&) const = default;
   bool IsFinished() const { return state >= OperationState::kSucceeded; }

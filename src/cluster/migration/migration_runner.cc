@@ -11,12 +11,21 @@ namespace {
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 3s;
 constexpr Duration kReportInterval = 500ms;
+// Of all migrations together. Every node receives each report, and a resize runs hundreds at once.
+constexpr int64_t kReportsPerInterval = 16;
 // Longer than a failover of the source.
 constexpr Duration kUnresolvedHandoffDelay = 3s;
 // After a refusal for lack of memory, an older migration has priority for this many attempts, and
 // delays each retry by at most this long.
 constexpr uint32_t kMaxPriorityAttemptCount = 8;
 constexpr Duration kMaxPriorityDelay = 1min;
+
+int64_t CountMigrations(const ClusterView& view) {
+  return std::ranges::count_if(view.operations, [](const auto& entry) {
+    return entry.second.record.type == OperationType::kMigration &&
+           !entry.second.record.IsFinished();
+  });
+}
 
 bool DoShardsShareNode(const ClusterView& view, ShardId first, ShardId second) {
   const std::vector<Member>& members = GetShardRecord(view, first).members;
@@ -204,7 +213,15 @@ Task<Status> MigrationRunner::ReportProgress() {
                     status.error().code == ErrorCode::kNotFound)) {
       co_return status;
     }
-    co_await context_.runtime.Sleep(kReportInterval);
+    // A cancellation shows in the view, and ends the wait.
+    const int64_t interval_count =
+        1 + CountMigrations(*context_.cluster.view()) / kReportsPerInterval;
+    for (int64_t index = 0; index < interval_count; ++index) {
+      co_await context_.runtime.Sleep(kReportInterval);
+      const auto& operations = context_.cluster.view()->operations;
+      const auto stored = operations.find(operation_.id);
+      if (stored == operations.end() || stored->second.record.IsFinished()) break;
+    }
   }
 }
 

@@ -6,9 +6,11 @@
 #include <utility>
 
 #include "cluster/metadata/failure_domains.h"
+#include "cluster/placement/copy_balance.h"
 #include "cluster/placement/domain_spread.h"
 #include "cluster/placement/node_selection.h"
 #include "cluster/placement/replacement.h"
+#include "cluster/placement/slot_moves.h"
 
 namespace pinkv {
 namespace {
@@ -18,29 +20,15 @@ constexpr size_t kDownNodeLimitPercent = 20;
 // Each move writes a placement and at most one operation.
 constexpr size_t kMaxMovesPerStep = MetadataTransaction::kMaxOperations / 2;
 
-// The placed node whose copy is demoted and cannot catch up, because its disk is full.
-std::optional<std::string> FindFullLearner(const ClusterView& view, ShardId id) {
-  if (!view.shards.contains(id) || !view.placements.contains(id)) return std::nullopt;
-  for (const std::string& node : view.placements.at(id).record.nodes) {
-    if (view.HasNodeFlag(node, &NodeRecord::is_disk_full) &&
-        !view.shards.at(id).record.HasVoterOn(node)) {
-      return node;
-    }
-  }
-  return std::nullopt;
-}
-
-bool CanStartCopyMove(const ClusterView& view, const PlacementRecord& placement,
-                      const CopyMove& move) {
-  return view.nodes.contains(move.source_node) && placement.HasNode(move.source_node) &&
-         !placement.HasNode(move.target_node) && IsNodeAvailable(view, move.target_node) &&
-         DoesMoveKeepSpread(view, placement, move.source_node, move.target_node);
-}
-
-// A shard never has two incomplete copies, so an unsettled one may only replace a full learner.
-bool IsReadyForMove(const ClusterView& view, const CopyMove& move) {
-  if (FindFullLearner(view, move.shard) != move.source_node)
+// A shard never has two incomplete copies, so an unsettled one may only replace a copy that is
+// unreachable or cannot catch up.
+bool IsReadyForMove(const ClusterView& view, const OperationRecord& operation,
+                    const CopyMove& move) {
+  if (!view.shards.contains(move.shard) || !view.placements.contains(move.shard)) return false;
+  if (!IsFullLearner(view, move.shard, move.source_node) &&
+      !IsNodeUnreachable(view, operation, move.source_node)) {
     return IsShardSettled(view, move.shard);
+  }
   return std::ranges::all_of(view.placements.at(move.shard).record.nodes, [&](const auto& node) {
     return node == move.source_node || view.shards.at(move.shard).record.HasVoterOn(node);
   });
@@ -77,12 +65,8 @@ std::map<std::string, size_t> CountPlacedCopies(const ClusterView& view) {
 
 class MoveScheduler {
  public:
-  explicit MoveScheduler(const ClusterView& view) : view_(view) {
-    for (const auto& [shard, placement] : view.placements) {
-      for (const std::string& node : ListReceivers(view, placement.record))
-        ++incoming_counts_[node];
-    }
-  }
+  explicit MoveScheduler(const ClusterView& view)
+      : view_(view), incoming_(CountIncomingCopies(view)) {}
 
   void ScheduleRepairs() {
     const auto needs_repair = [](const auto& node) { return NeedsRepair(node.second.record); };
@@ -103,19 +87,16 @@ class MoveScheduler {
     if (CheckRepairAllowed(view_)) TryRepair(selector, shard, source);
   }
 
-  void ScheduleOperations(OperationType type) {
+  void ScheduleOperations(bool are_drains) {
     for (const auto& [id, operation] : view_.operations) {
-      if (operation.record.type != type || operation.record.state != OperationState::kRunning)
-        continue;
+      const bool is_selected = are_drains ? operation.record.type == OperationType::kDrainNode
+                                          : !operation.record.copy_moves.empty();
+      if (!is_selected || operation.record.state != OperationState::kRunning) continue;
       OperationRecord record = operation.record;
-      if (type == OperationType::kDrainNode) ScheduleDrain(record);
-      // The moves of one shard run one at a time and in order, because each may depend on the last.
-      std::set<ShardId> visited_shards;
-      for (CopyMove& move : record.copy_moves) {
-        if (move.is_started || !visited_shards.insert(move.shard).second) continue;
-        move.is_started = IsReadyForMove(view_, move) && !edited_.contains(move.shard) &&
-                          CanStartCopyMove(view_, GetPlacement(move.shard), move) &&
-                          TryMove(move.shard, move.source_node, move.target_node);
+      if (are_drains) {
+        ScheduleDrain(record);
+      } else {
+        SchedulePlannedMoves(record);
       }
       if (record != operation.record) AddSwap(transaction_, record, operation.revision);
     }
@@ -140,7 +121,8 @@ class MoveScheduler {
               return std::pair(copy_counts[std::string(node)],
                                primary == nullptr || primary->node != node);
             }));
-        if (TryEvacuate(*selector, id, source)) --copy_counts[source];
+        const std::optional<std::string> target = selector->SelectNode(ListPeers(id, source));
+        if (target && TryOptionalMove(id, source, *target)) --copy_counts[source];
       }
     }
   }
@@ -159,7 +141,7 @@ class MoveScheduler {
     return edited_.contains(shard) ? edited_.at(shard) : view_.placements.at(shard).record;
   }
 
-  // A rebalance would fail if the placement changed before its move of that shard.
+  // A planned move of the shard goes first, because it may separate the copies too.
   bool IsReadyForSeparation(ShardId id) const {
     if (!IsShardSettled(view_, id) || edited_.contains(id)) return false;
     const auto has_pending_move = [&](const auto& entry) {
@@ -178,11 +160,28 @@ class MoveScheduler {
            std::ranges::all_of(view_.shards.at(id).record.members, is_current);
   }
 
+  // The moves of one shard run one at a time and in order, because each may depend on the last.
+  // They follow the shard's exports, which leave less to copy, unless their source needs the space.
+  void SchedulePlannedMoves(OperationRecord& operation) {
+    std::set<ShardId> exporting_shards;
+    for (const SlotMove& move : operation.slot_moves) {
+      if (!IsMoveDone(view_, move)) exporting_shards.insert(move.source);
+    }
+    std::set<ShardId> visited_shards;
+    for (CopyMove& move : operation.copy_moves) {
+      if (move.is_started || !visited_shards.insert(move.shard).second) continue;
+      move.is_started = (!exporting_shards.contains(move.shard) ||
+                         view_.HasNodeFlag(move.source_node, &NodeRecord::is_disk_low)) &&
+                        IsReadyForMove(view_, operation, move) && !edited_.contains(move.shard) &&
+                        IsCopyMovePossible(view_, operation, GetPlacement(move.shard), move) &&
+                        TryOptionalMove(move.shard, move.source_node, move.target_node);
+    }
+  }
+
   void ScheduleDrain(OperationRecord& drain) {
     NodeSelector selector(view_, drain.excluded_nodes);
     for (const auto& [shard, placement] : view_.placements) {
-      if (GetPlacement(shard).HasNode(drain.source_node) &&
-          TryEvacuate(selector, shard, drain.source_node)) {
+      if (GetPlacement(shard).HasNode(drain.source_node) && TryEvacuate(selector, shard, drain)) {
         drain.moved_shards.push_back(shard);
       }
     }
@@ -197,31 +196,45 @@ class MoveScheduler {
   // Only an operator may reduce a placement to one host, because commits then need only that host.
   void TryRepair(NodeSelector& selector, ShardId shard, const std::string& source) {
     std::vector<std::string> nodes = ListPeers(shard, source);
-    const std::optional<std::string> target = selector.SelectRepairNode(nodes, incoming_counts_);
+    const std::optional<std::string> target = selector.SelectRepairNode(nodes, incoming_.counts);
     if (!target) return;
     nodes.push_back(*target);
     if (CountHosts(view_, nodes) > 1 || CountHosts(view_, GetPlacement(shard).nodes) == 1) {
-      TryMove(shard, source, *target);
+      if (TryMove(shard, source, *target)) incoming_.repair_nodes.insert(*target);
     }
   }
 
   // If the best node is at its limit, the move waits for it, so that hosts and zones stay distinct.
-  bool TryEvacuate(NodeSelector& selector, ShardId shard, const std::string& source) {
+  bool TryEvacuate(NodeSelector& selector, ShardId shard, const OperationRecord& drain) {
+    const std::string& source = drain.source_node;
     const std::vector<std::string> peers = ListPeers(shard, source);
     const std::optional<std::string> target =
-        IsNodeFailing(view_, source) ? selector.SelectRepairNode(peers, incoming_counts_)
-                                     : selector.SelectNode(peers);
+        IsNodeUnreachable(view_, drain, source) ? selector.SelectRepairNode(peers, incoming_.counts)
+                                                : selector.SelectNode(peers);
     return target && TryMove(shard, source, *target);
+  }
+
+  bool HasMemory(const std::string& target) const {
+    const NodeRecord& node = view_.nodes.at(target).record;
+    const auto is_on_target = [&](const auto& entry) {
+      return GetPlacement(entry.first).HasNode(target);
+    };
+    return node.max_copy_count == 0 ||
+           HasMemoryForCopy(node, std::ranges::count_if(view_.placements, is_on_target));
+  }
+
+  bool TryOptionalMove(ShardId shard, const std::string& source, const std::string& target) {
+    return !incoming_.repair_nodes.contains(target) && TryMove(shard, source, target);
   }
 
   bool TryMove(ShardId shard, const std::string& source, const std::string& target) {
     PlacementRecord placement = GetPlacement(shard);
     if (!placement.HasNode(source) || placement.HasNode(target) ||
-        incoming_counts_[target] >= kMaxIncomingCopies ||
-        descriptions_.size() == kMaxMovesPerStep) {
+        incoming_.counts[target] >= kMaxIncomingCopies ||
+        descriptions_.size() == kMaxMovesPerStep || !HasMemory(target)) {
       return false;
     }
-    ++incoming_counts_[target];
+    ++incoming_.counts[target];
     std::ranges::replace(placement.nodes, source, target);
     edited_[shard] = std::move(placement);
     descriptions_.push_back(fmt::format("shard {} from {} to {}", shard, source, target));
@@ -229,50 +242,11 @@ class MoveScheduler {
   }
 
   const ClusterView& view_;
-  std::map<std::string, size_t> incoming_counts_;
+  IncomingCopies incoming_;
   std::map<ShardId, PlacementRecord> edited_;
   std::vector<std::string> descriptions_;
   MetadataTransaction transaction_;
 };
-
-struct NodeCopies {
-  std::string name;
-  size_t copy_count = 0;
-  std::vector<PlacementRecord*> movable_copies;
-};
-
-NodeCopies* SelectEvacuationTarget(const ClusterView& view, const PlacementRecord& placement,
-                                   const std::string& source, std::vector<NodeCopies*> nodes) {
-  std::erase_if(nodes, [&](const NodeCopies* node) {
-    return view.HasNodeFlag(node->name, &NodeRecord::is_disk_low) ||
-           !CanStartCopyMove(view, placement, {placement.id, source, node->name});
-  });
-  return nodes.empty() ? nullptr : std::ranges::min(nodes, {}, &NodeCopies::copy_count);
-}
-
-// `nodes` is sorted by ascending copy count.
-std::optional<CopyMove> MoveOneCopy(const ClusterView& view, std::vector<NodeCopies*>& nodes) {
-  for (NodeCopies* target : nodes) {
-    if (view.HasNodeFlag(target->name, &NodeRecord::is_disk_low)) continue;
-    for (size_t index = nodes.size() - 1; nodes[index]->copy_count > target->copy_count + 1;
-         --index) {
-      NodeCopies& source = *nodes[index];
-      const auto copy =
-          std::ranges::find_if(source.movable_copies, [&](const PlacementRecord* placement) {
-            return !placement->HasNode(target->name) &&
-                   DoesMoveKeepSpread(view, *placement, source.name, target->name);
-          });
-      if (copy == source.movable_copies.end()) continue;
-      PlacementRecord& placement = **copy;
-      source.movable_copies.erase(copy);
-      std::ranges::replace(placement.nodes, source.name, target->name);
-      --source.copy_count;
-      ++target->copy_count;
-      return CopyMove{placement.id, source.name, target->name};
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -288,39 +262,27 @@ Status CheckRepairAllowed(const ClusterView& view) {
       down_count, limit);
 }
 
-bool IsRepairActive(const ClusterView& view) {
-  MoveScheduler scheduler(view);
-  scheduler.ScheduleRepairs();
-  return std::move(scheduler).BuildStep() ||
-         std::ranges::any_of(view.placements, [&](const auto& entry) {
-           return !ListReceivers(view, entry.second.record).empty() &&
-                  std::cmp_less(std::ranges::count_if(view.shards.at(entry.first).record.members,
-                                                      &Member::is_voter),
-                                kCopiesPerShard);
-         });
-}
-
-const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves) {
-  std::map<ShardId, PlacementRecord> placements;
-  for (const CopyMove& move : moves) {
-    if (move.is_started) continue;
-    if (!view.placements.contains(move.shard)) return &move;
-    PlacementRecord& placement =
-        placements.try_emplace(move.shard, view.placements.at(move.shard).record).first->second;
-    if (!CanStartCopyMove(view, placement, move)) return &move;
-    std::ranges::replace(placement.nodes, move.source_node, move.target_node);
+IncomingCopies CountIncomingCopies(const ClusterView& view) {
+  IncomingCopies incoming;
+  for (const auto& [shard, placement] : view.placements) {
+    for (const std::string& node : ListReceivers(view, placement.record)) {
+      ++incoming.counts[node];
+      const ShardRecord& record = view.shards.at(shard).record;
+      if (std::cmp_less(std::ranges::count_if(record.members, &Member::is_voter),
+                        kCopiesPerShard)) {
+        incoming.repair_nodes.insert(node);
+      }
+    }
   }
-  return nullptr;
+  return incoming;
 }
 
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
   MoveScheduler scheduler(view);
   scheduler.ScheduleRepairs();
-  scheduler.ScheduleOperations(OperationType::kDrainNode);
-  if (!IsRepairActive(view)) {
-    scheduler.ScheduleSeparations();
-    scheduler.ScheduleOperations(OperationType::kRebalance);
-  }
+  scheduler.ScheduleOperations(/*are_drains=*/true);
+  scheduler.ScheduleSeparations();
+  scheduler.ScheduleOperations(/*are_drains=*/false);
   return std::move(scheduler).BuildStep();
 }
 
@@ -394,44 +356,6 @@ std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationR
     }
   }
   return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
-}
-
-std::vector<CopyMove> BalanceCopies(const ClusterView& view,
-                                    const std::vector<std::string>& excluded_nodes) {
-  std::map<std::string, NodeCopies> copies_by_node;
-  std::vector<NodeCopies*> nodes;
-  for (const auto& [name, node] : view.nodes) {
-    if (IsNodeAvailable(view, name) && std::ranges::count(excluded_nodes, name) == 0) {
-      nodes.push_back(&(copies_by_node[name] = {.name = name}));
-    }
-  }
-  auto placements = view.placements;
-  for (const auto& [shard, placement] : placements) {
-    for (const std::string& node : placement.record.nodes) ++copies_by_node[node].copy_count;
-  }
-  std::vector<CopyMove> moves;
-  for (auto& [shard, placement] : placements) {
-    // No other move of its shard could finish while a full learner is placed.
-    std::string new_node;
-    if (const std::optional<std::string> source = FindFullLearner(view, shard)) {
-      NodeCopies* target = SelectEvacuationTarget(view, placement.record, *source, nodes);
-      if (target == nullptr) continue;
-      std::ranges::replace(placement.record.nodes, *source, new_node = target->name);
-      --copies_by_node[*source].copy_count;
-      ++target->copy_count;
-      moves.push_back({shard, *source, new_node});
-    }
-    for (const std::string& node : placement.record.nodes) {
-      if (node != new_node) copies_by_node[node].movable_copies.push_back(&placement.record);
-    }
-  }
-  while (true) {
-    std::ranges::sort(
-        nodes, {}, [](const NodeCopies* node) { return std::tie(node->copy_count, node->name); });
-    std::optional<CopyMove> move = MoveOneCopy(view, nodes);
-    if (!move) return moves;
-    moves.push_back(std::move(*move));
-  }
 }
 
 }  // namespace pinkv

@@ -1,8 +1,10 @@
-// Starts the copy moves of repairs, drains, separations of shared hosts and zones, and rebalances,
-// in that order of priority.
+// Starts the copy moves of repairs, drains, separations of shared hosts and zones, and the plans of
+// operations, in that order of priority.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,11 +18,13 @@ inline constexpr size_t kMaxIncomingCopies = 2;
 // Fails while so many nodes with copies are down that a partition is the likely cause.
 Status CheckRepairAllowed(const ClusterView& view);
 
-// True while a repair can start, or a shard with fewer than three voters is receiving a copy.
-bool IsRepairActive(const ClusterView& view);
+struct IncomingCopies {
+  std::map<std::string, size_t> counts;  // By node.
+  // They receive a copy of a shard with fewer than three voters, and so get no optional move.
+  std::set<std::string> repair_nodes;
+};
 
-// The first unstarted move that cannot start after the earlier ones of its shard, or null.
-const CopyMove* FindImpossibleMove(const ClusterView& view, const std::vector<CopyMove>& moves);
+IncomingCopies CountIncomingCopies(const ClusterView& view);
 
 // One step that edits as many placements as the limit per node allows.
 std::optional<PlanStep> PlanCopyMoves(const ClusterView& view);
@@ -40,10 +44,5 @@ Status CheckDrain(const ClusterView& view, const OperationRecord& drain);
 
 // Retires the node, and ends the operation once PlanCopyMoves and the shards have emptied it.
 std::optional<PlanStep> PlanDrain(const PlanInputs& inputs, Versioned<OperationRecord> operation);
-
-// Moves that bring the available nodes' copy counts within one of each other, as far as hosts,
-// zones and free disk space allow.
-std::vector<CopyMove> BalanceCopies(const ClusterView& view,
-                                    const std::vector<std::string>& excluded_nodes);
 
 }  // namespace pinkv

@@ -19,7 +19,8 @@ constexpr size_t kReceiverSampleSize = kCopiesPerShard + 2;
 
 bool AcceptsOptionalCopy(const ClusterView& view, const std::string& node) {
   return IsNodeAvailable(view, node) && !view.HasNodeFlag(node, &NodeRecord::is_stopping) &&
-         !view.HasNodeFlag(node, &NodeRecord::is_disk_low);
+         !view.HasNodeFlag(node, &NodeRecord::is_disk_low) &&
+         !view.HasNodeFlag(node, &NodeRecord::is_memory_low);
 }
 
 // With two zones every shard shares one, and trying every node for each would stall the loop.
@@ -99,7 +100,7 @@ DomainSharingSummary DomainSpread::Summarize(FailureDomain domain) const {
           ? fmt::format("they are being moved to other {}s", GetName(domain))
           : fmt::format(
                 "{0} cannot be spread, because the other {1}s have no running node with enough "
-                "disk space; add a node {2} another {1}",
+                "disk space and memory; add a node {2} another {1}",
                 avoidable_count == 0 ? "they" : std::to_string(shard_count - avoidable_count),
                 GetName(domain), preposition);
   summary.description =

@@ -12,7 +12,7 @@
 
 namespace pinkv {
 
-// False if the node is unavailable, is stopping or has little disk space.
+// False if the node is unavailable, is stopping or has little disk space or memory.
 bool AcceptsOptionalCopy(const ClusterView& view, const std::string& node);
 
 // Points into a ClusterView.

@@ -9,8 +9,9 @@
 namespace pinkv {
 namespace {
 
-// A node whose loops are saturated is assumed to download this many times slower.
-constexpr size_t kOverloadSlowdown = 2;
+// The relative duration of a download. An overloaded node is slower, but beats a second download.
+constexpr size_t kDownloadDuration = 2;
+constexpr size_t kOverloadedDownloadDuration = 3;
 
 using PlacementsByFirstNode = std::map<std::string, std::vector<PlacementRecord*>>;
 
@@ -43,6 +44,10 @@ std::string AssignFirstNode(PlacementRecord& placement, PlacementsByFirstNode& a
 
 }  // namespace
 
+bool HasMemoryForCopy(const NodeRecord& node, size_t copy_count) {
+  return node.max_copy_count == 0 || copy_count < node.max_copy_count;
+}
+
 NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string> excluded_nodes) {
   for (const auto& [name, node] : view.nodes) {
     const size_t index = indexes_by_name_[name] = nodes_.size();
@@ -60,22 +65,24 @@ NodeSelector::NodeSelector(const ClusterView& view, std::span<const std::string>
 
 std::optional<std::string> NodeSelector::SelectNode(std::span<const std::string> peers,
                                                     std::string_view preferred_node) {
-  return SelectBestNode(peers, preferred_node, [](const NodeRecord& /*node*/) { return 0; });
+  return SelectBestNode(peers, preferred_node, /*is_repair=*/false,
+                        [](const NodeRecord& /*node*/) { return 0; });
 }
 
 std::optional<std::string> NodeSelector::SelectRepairNode(
     std::span<const std::string> peers, const std::map<std::string, size_t>& download_counts) {
-  // In units of one download alone. Copies have about the same size.
+  // Copies have about the same size.
   const auto estimate_duration = [&](const NodeRecord& node) {
     const auto entry = download_counts.find(node.name);
     const size_t download_count = 1 + (entry == download_counts.end() ? 0 : entry->second);
-    return download_count * (node.is_overloaded ? kOverloadSlowdown : 1);
+    return download_count * (node.is_overloaded ? kOverloadedDownloadDuration : kDownloadDuration);
   };
-  return SelectBestNode(peers, {}, estimate_duration);
+  return SelectBestNode(peers, {}, /*is_repair=*/true, estimate_duration);
 }
 
 std::optional<std::string> NodeSelector::SelectBestNode(std::span<const std::string> peers,
                                                         std::string_view preferred_node,
+                                                        bool is_repair,
                                                         const DurationEstimate& estimate_duration) {
   const std::vector<size_t> peer_indexes = FindIndexes(peers);
   std::vector<NodeLocation> peer_locations;
@@ -92,15 +99,17 @@ std::optional<std::string> NodeSelector::SelectBestNode(std::span<const std::str
   if (eligible.empty()) return std::nullopt;
   const auto compute_rank = [&](size_t index) {
     const NodeLoad& node = nodes_[index];
-    return std::tuple(CountDomainPeers(FailureDomain::kHost, node.location, peer_locations),
+    const bool lacks_memory = !HasMemoryForCopy(*node.record, node.copy_count);
+    return std::tuple(is_repair && lacks_memory,
+                      CountDomainPeers(FailureDomain::kHost, node.location, peer_locations),
                       CountDomainPeers(FailureDomain::kZone, node.location, peer_locations),
-                      node.record->name != preferred_node, node.record->is_disk_low,
+                      node.record->name != preferred_node, lacks_memory, node.record->is_disk_low,
                       estimate_duration(*node.record), node.copy_count, shared_shard_counts[index],
                       index);
   };
   auto best_rank = compute_rank(eligible.front());
   for (const size_t index : eligible) best_rank = std::min(best_rank, compute_rank(index));
-  const size_t best = std::get<7>(best_rank);
+  const size_t best = std::get<9>(best_rank);
   CountCopy(best, peer_indexes);
   return nodes_[best].record->name;
 }

@@ -1,5 +1,5 @@
-// Chooses the nodes for shard copies: distinct hosts, then distinct zones, then free disk space,
-// then, for a repair, the earliest finishing time, and then the fewest copies.
+// Chooses the nodes for shard copies: distinct hosts, then distinct zones, then free memory and
+// disk space, then, for a repair, the earliest finishing time, and then the fewest copies.
 #pragma once
 
 #include <functional>
@@ -13,6 +13,10 @@
 #include "cluster/metadata/failure_domains.h"
 
 namespace pinkv {
+
+// Whether the indexes of a further copy fit a node on which `copy_count` are placed. If they did
+// not, every shard on that node would refuse writes.
+bool HasMemoryForCopy(const NodeRecord& node, size_t copy_count);
 
 // Starts from the placements in a view, and counts its own selections too.
 class NodeSelector {
@@ -32,7 +36,7 @@ class NodeSelector {
   std::optional<std::string> SelectNode(std::span<const std::string> peers,
                                         std::string_view preferred_node = {});
   // SelectNode for a missing copy. A node's downloads share its link and its disk, so it prefers
-  // the node with the fewest, even to an empty one.
+  // the node with the fewest, even to an empty one. Memory ranks above hosts and zones.
   std::optional<std::string> SelectRepairNode(std::span<const std::string> peers,
                                               const std::map<std::string, size_t>& download_counts);
 
@@ -48,7 +52,7 @@ class NodeSelector {
   using DurationEstimate = std::function<size_t(const NodeRecord&)>;
 
   std::optional<std::string> SelectBestNode(std::span<const std::string> peers,
-                                            std::string_view preferred_node,
+                                            std::string_view preferred_node, bool is_repair,
                                             const DurationEstimate& estimate_duration);
   // Omits the names that are not registered.
   std::vector<size_t> FindIndexes(std::span<const std::string> names) const;

@@ -12,6 +12,7 @@
 #include "cluster/placement/recovery.h"
 #include "cluster/placement/replacement.h"
 #include "cluster/placement/resharding.h"
+#include "cluster/placement/slot_moves.h"
 
 namespace pinkv {
 namespace {
@@ -33,27 +34,35 @@ std::optional<PlanStep> PlanSyncFailure(const PlanInputs& inputs,
                                       sync.record.target_node, sync.record.shard));
 }
 
-std::optional<PlanStep> PlanOrphanedMigrationEnd(const PlanInputs& inputs,
-                                                 const Versioned<OperationRecord>& migration) {
-  const OperationRecord& record = migration.record;
-  if (inputs.view.IsShardRemoved(record.shard)) {
+std::optional<PlanStep> PlanUselessMigrationEnd(const PlanInputs& inputs,
+                                                const Versioned<OperationRecord>& migration,
+                                                const std::set<ShardId>& leaving_shards) {
+  const ShardId target = migration.record.shard;
+  if (inputs.view.IsShardRemoved(target)) {
     return PlanOperationEnd(migration, inputs.now, OperationState::kFailed,
-                            fmt::format("shard {} was removed", record.shard));
+                            fmt::format("shard {} was removed", target));
   }
   // A shard that is being removed imports nothing, and the removal may wait for these slots.
-  for (const auto& [id, other] : inputs.view.operations) {
-    if (other.record.type == OperationType::kRemoveShard && other.record.shard == record.shard &&
-        other.record.state == OperationState::kRunning) {
-      return PlanOperationEnd(migration, inputs.now, OperationState::kCancelled,
-                              fmt::format("operation {} is removing shard {}", id, record.shard));
-    }
-  }
-  const auto parent = inputs.view.operations.find(record.parent);
-  if (parent == inputs.view.operations.end() ||
-      parent->second.record.state <= OperationState::kSucceeded)
-    return std::nullopt;
+  if (!leaving_shards.contains(target)) return std::nullopt;
   return PlanOperationEnd(migration, inputs.now, OperationState::kCancelled,
-                          fmt::format("operation {} has ended", record.parent));
+                          fmt::format("shard {} is being removed", target));
+}
+
+PlanStep PlanCancellationStep(const PlanInputs& inputs, const Versioned<OperationRecord>& operation,
+                              std::string detail) {
+  PlanStep step =
+      PlanOperationEnd(operation, inputs.now, OperationState::kCancelled, std::move(detail));
+  const OperationType type = operation.record.type;
+  if (type == OperationType::kDrainNode || type == OperationType::kReplaceNode) {
+    RevertRetirement(step.transaction, inputs.view, operation.record);
+  }
+  return step;
+}
+
+bool IsOrphaned(const ClusterView& view, const OperationRecord& operation) {
+  const auto parent = view.operations.find(operation.parent);
+  return parent != view.operations.end() &&
+         parent->second.record.state > OperationState::kSucceeded;
 }
 
 std::optional<PlanStep> PlanOperationPruning(const PlanInputs& inputs) {
@@ -92,9 +101,16 @@ std::vector<PlanStep> PlanSteps(const PlanInputs& inputs) {
   };
   add_step(PlanInitialization(inputs));
   add_step(PlanCopyMoves(inputs.view));
+  add_step(PlanMigrations(inputs));
+  const std::set<ShardId> leaving_shards = ListLeavingShards(inputs.view);
   std::set<ShardId> shards_with_failover;
   for (const auto& [id, operation] : inputs.view.operations) {
     if (operation.record.IsFinished()) continue;
+    if (IsOrphaned(inputs.view, operation.record)) {
+      add_step(PlanCancellationStep(
+          inputs, operation, fmt::format("operation {} has ended", operation.record.parent)));
+      continue;
+    }
     switch (operation.record.type) {
       case OperationType::kSync:
         add_step(PlanSyncFailure(inputs, operation));
@@ -116,10 +132,12 @@ std::vector<PlanStep> PlanSteps(const PlanInputs& inputs) {
         break;
       case OperationType::kRemoveShard:
       case OperationType::kRebalance:
-        add_step(PlanSlotMoves(inputs, operation));
+      case OperationType::kResize:
+      case OperationType::kRelieveShard:
+        add_step(PlanResharding(inputs, operation));
         break;
       case OperationType::kMigration:
-        add_step(PlanOrphanedMigrationEnd(inputs, operation));
+        add_step(PlanUselessMigrationEnd(inputs, operation, leaving_shards));
         break;
     }
   }
@@ -140,11 +158,7 @@ Result<PlanStep> PlanCancellation(const PlanInputs& inputs,
     return MakeError(ErrorCode::kConflict, "operation {} has type {}, which cannot be cancelled",
                      record.id, GetName(record.type));
   }
-  PlanStep step =
-      PlanOperationEnd(operation, inputs.now, OperationState::kCancelled, "by the operator");
-  if (record.type == kDrainNode || record.type == kReplaceNode)
-    RevertRetirement(step.transaction, inputs.view, record);
-  return step;
+  return PlanCancellationStep(inputs, operation, "by the operator");
 }
 
 }  // namespace pinkv

@@ -28,6 +28,37 @@ PlanStep PlanOperationStart(Versioned<OperationRecord> operation) {
   return step;
 }
 
+PlanStep PlanOperationCreation(const PlanInputs& inputs, std::vector<OperationRecord> operations) {
+  Versioned<OperationCounterRecord> counter = inputs.view.operation_counter;
+  PlanStep step{.description = "creates"};
+  for (OperationRecord& operation : operations) {
+    operation.id = {++counter.record.last_id.value};
+    operation.created_at = inputs.now;
+    AddSwap(step.transaction, operation, 0);
+    step.description +=
+        fmt::format("{} {} operation {}", &operation == operations.data() ? "" : ",",
+                    GetName(operation.type), operation.id);
+  }
+  AddSwap(step.transaction, counter.record, counter.revision);
+  return step;
+}
+
+bool HasMovePlan(OperationType type) {
+  using enum OperationType;
+  return type == kRebalance || type == kRemoveShard || type == kResize || type == kRelieveShard;
+}
+
+std::set<ShardId> ListLeavingShards(const ClusterView& view) {
+  std::set<ShardId> shards;
+  for (const auto& [id, entry] : view.operations) {
+    const OperationRecord& operation = entry.record;
+    if (operation.state != OperationState::kRunning) continue;
+    if (operation.type == OperationType::kRemoveShard) shards.insert(operation.shard);
+    shards.insert(operation.removed_shards.begin(), operation.removed_shards.end());
+  }
+  return shards;
+}
+
 void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
                 bool is_retired) {
   if (!view.nodes.contains(name)) return;
@@ -46,9 +77,28 @@ bool IsShardSettled(const ClusterView& view, ShardId id) {
                              [&](const std::string& node) { return shard.HasVoterOn(node); });
 }
 
+bool HasShardConverged(const ClusterView& view, const OperationRecord& operation, ShardId id) {
+  if (IsShardSettled(view, id)) return true;
+  if (!view.shards.contains(id) || !view.placements.contains(id)) return false;
+  bool has_unreachable_node = false;
+  for (const std::string& node : view.placements.at(id).record.nodes) {
+    if (IsNodeUnreachable(view, operation, node)) {
+      has_unreachable_node = true;
+    } else if (!view.shards.at(id).record.HasVoterOn(node)) {
+      return false;
+    }
+  }
+  return has_unreachable_node;
+}
+
 bool IsNodeFailing(const ClusterView& view, const std::string& name) {
   return view.HasNodeFlag(name, &NodeRecord::is_down) ||
          view.HasNodeFlag(name, &NodeRecord::is_disk_failed);
+}
+
+bool IsNodeUnreachable(const ClusterView& view, const OperationRecord& operation,
+                       const std::string& name) {
+  return IsNodeFailing(view, name) || std::ranges::count(operation.excluded_nodes, name) > 0;
 }
 
 bool IsNodeAvailable(const ClusterView& view, const std::string& name) {

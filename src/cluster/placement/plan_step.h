@@ -34,6 +34,15 @@ PlanStep PlanOperationEnd(Versioned<OperationRecord> operation, UnixMillis now,
 // The step that stores `operation.record` as running.
 PlanStep PlanOperationStart(Versioned<OperationRecord> operation);
 
+// The step that stores `operations` with the next ids.
+PlanStep PlanOperationCreation(const PlanInputs& inputs, std::vector<OperationRecord> operations);
+
+// Whether operations of this type reach their target through `slot_moves` and `copy_moves`.
+bool HasMovePlan(OperationType type);
+
+// The shards that running operations are removing.
+std::set<ShardId> ListLeavingShards(const ClusterView& view);
+
 // Adds a swap of the NodeRecord to `transaction` unless the flag already has that value.
 void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const std::string& name,
                 bool is_retired);
@@ -41,8 +50,15 @@ void SetRetired(MetadataTransaction& transaction, const ClusterView& view, const
 // True if the shard's members are exactly one voter on each node of its placement.
 bool IsShardSettled(const ClusterView& view, ShardId id);
 
+// True if the shard is settled, or lacks only voters on nodes that `operation` cannot reach.
+bool HasShardConverged(const ClusterView& view, const OperationRecord& operation, ShardId id);
+
 // True if the node is down or its disk has failed.
 bool IsNodeFailing(const ClusterView& view, const std::string& name);
+
+// True if the node is failing, or among the excluded nodes of `operation`.
+bool IsNodeUnreachable(const ClusterView& view, const OperationRecord& operation,
+                       const std::string& name);
 
 // True if the node is registered, and neither retired nor failing.
 bool IsNodeAvailable(const ClusterView& view, const std::string& name);

@@ -42,6 +42,17 @@ void ObserveFailovers(const ClusterView& view, MonotonicTime now,
 
 }  // namespace
 
+Task<> CommitSteps(MetadataStore& metadata, std::vector<PlanStep> steps) {
+  for (PlanStep& step : steps) {
+    const auto revision = co_await metadata.Commit(std::move(step.transaction));
+    if (revision) LogInfo("planner: {}", step.description);
+    if (!revision && revision.error().code != ErrorCode::kConflict) {
+      LogWarning("planner: cannot commit a step: {}", revision.error());
+      break;
+    }
+  }
+}
+
 Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& cluster,
                   std::string node_name, Duration primary_spread_delay) {
   PrimaryHistory history;
@@ -85,14 +96,7 @@ Task<> RunPlanner(Runtime& runtime, MetadataStore& metadata, ClusterViewCache& c
         });
       });
     }
-    for (PlanStep& step : steps) {
-      const auto revision = co_await metadata.Commit(std::move(step.transaction));
-      if (revision) LogInfo("planner: {}", step.description);
-      if (!revision && revision.error().code != ErrorCode::kConflict) {
-        LogWarning("planner: cannot commit a step: {}", revision.error());
-        break;
-      }
-    }
+    co_await CommitSteps(metadata, std::move(steps));
     co_await runtime.Sleep(delay > 0s ? kTakeoverDelay : kMinPlanningInterval);
     if (cluster.view()->revision == planned_revision) {
       co_await cluster.changed().WaitFor(kMaxPlanningInterval);

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
-#include "cluster/metadata/cluster_view.h"
+#include "cluster/placement/plan_step.h"
 
 namespace pinkv {
+
+// Skips a step whose conditions no longer hold, and stops at any other failure.
+Task<> CommitSteps(MetadataStore& metadata, std::vector<PlanStep> steps);
 
 // The node whose name sorts first commits a step at once. Any other commits it only if it is still
 // due after a delay that grows with the logarithm of that node's rank. Never returns.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cluster/election/primary_load_graph.h"
+#include "cluster/placement/hot_shard_relief.h"
 
 namespace pinkv {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 // An early move must lower the source's load by at least this much, and by this percentage.
 constexpr int64_t kMinEarlyGain = 3000;
 constexpr int64_t kMinEarlyGainPercent = 10;
+// The same beside a saturated shard, whose slots would otherwise have to move.
+constexpr int64_t kMinGainWhenSaturated = 1000;
 // When the traffic changes everywhere, the shards publish their loads within this time.
 constexpr Duration kLoadSettleTime = 8s;
 // The same for a move that the numbers of primaries do not call for. It costs a warm cache.
@@ -122,7 +125,10 @@ class PrimarySpreader {
     const int64_t source_load = graph_.nodes()[source].load;
     if (history_ == nullptr || source_load < 2 * kMinEarlyGain) return {};
     const bool is_slow = IsSlowerThanOthers(source);
-    const int64_t min_gain = std::max(kMinEarlyGain, source_load * kMinEarlyGainPercent / 100);
+    const int64_t min_gain =
+        HasSaturatedShard(source)
+            ? kMinGainWhenSaturated
+            : std::max(kMinEarlyGain, source_load * kMinEarlyGainPercent / 100);
     const auto get_limit = [&](int64_t shard_load) -> int64_t {
       if (is_slow) return shard_load < min_gain ? 0 : source_load + shard_load / 4;
       return std::min(graph_.ComputeLoadLimit(source, shard_load), source_load - min_gain);
@@ -148,7 +154,8 @@ class PrimarySpreader {
   bool AreLoadsSettled(size_t path_source, const Move& move, bool is_last) const {
     const bool evens_counts = graph_.nodes()[path_source].shard_indexes.size() >=
                               GetTarget(move).shard_indexes.size() + (is_last ? 2 : 1);
-    const Duration settle_time = evens_counts ? kLoadSettleTime : kLongLoadSettleTime;
+    const Duration settle_time =
+        evens_counts || HasSaturatedShard(path_source) ? kLoadSettleTime : kLongLoadSettleTime;
     const auto is_settled = [&](size_t shard_index) {
       return history_ == nullptr ||
              history_->GetLoadAge(graph_.shards()[shard_index].record->id) >= settle_time;
@@ -156,6 +163,12 @@ class PrimarySpreader {
     const size_t source = graph_.shards()[move.shard_index].node_index;
     return std::ranges::all_of(graph_.nodes()[source].shard_indexes, is_settled) &&
            std::ranges::all_of(GetTarget(move).shard_indexes, is_settled);
+  }
+
+  bool HasSaturatedShard(size_t node_index) const {
+    return std::ranges::any_of(graph_.nodes()[node_index].shard_indexes, [&](size_t index) {
+      return IsShardSaturated(view_, graph_.shards()[index].record->id);
+    });
   }
 
   // When the whole cluster is overloaded, a move would only add a cold cache.

@@ -84,9 +84,14 @@ bool IsShardAwaited(const ShardRecord& shard, const OperationRecord& operation) 
   if (operation.type == kReplaceNode || operation.type == kDrainNode)
     return IsShardAffected(shard, operation);
   if (operation.type == kAddShard) return operation.shard == shard.id;
-  return std::ranges::any_of(operation.copy_moves, [&](const CopyMove& move) {
+  const auto moves_copy = [&](const CopyMove& move) {
     return move.is_started && move.shard == shard.id;
-  });
+  };
+  const auto waits_for_target = [&](const SlotMove& move) {
+    return move.migration == OperationId{} && move.target == shard.id;
+  };
+  return std::ranges::any_of(operation.copy_moves, moves_copy) ||
+         std::ranges::any_of(operation.slot_moves, waits_for_target);
 }
 
 std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,

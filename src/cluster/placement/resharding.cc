@@ -1,99 +1,79 @@
 #include "cluster/placement/resharding.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <set>
 
-#include "cluster/placement/copy_moves.h"
+#include "cluster/placement/copy_balance.h"
+#include "cluster/placement/hot_shard_relief.h"
 #include "cluster/placement/initialization.h"
 #include "cluster/placement/node_selection.h"
+#include "cluster/placement/reconciler.h"
+#include "cluster/placement/resize.h"
+#include "cluster/placement/slot_moves.h"
 
 namespace pinkv {
 namespace {
 
-// The parent and the operation counter are written with them.
-constexpr size_t kMaxMigrationsPerStep = MetadataTransaction::kMaxOperations - 2;
-
-// Null before the move starts, and after its finished migration was deleted.
-const OperationRecord* FindMigration(const ClusterView& view, const SlotMove& move) {
-  const auto entry = view.operations.find(move.migration);
-  return entry == view.operations.end() ? nullptr : &entry->second.record;
+// A move to an unreachable node is not done: the reconciler reverses it, or a repair redirects it.
+bool IsCopyMoveDone(const ClusterView& view, const OperationRecord& operation,
+                    const CopyMove& move) {
+  if (!move.is_started) return false;
+  if (!view.shards.contains(move.shard) || !view.placements.contains(move.shard)) return true;
+  return HasShardConverged(view, operation, move.shard) &&
+         (view.shards.at(move.shard).record.HasVoterOn(move.target_node) ||
+          !view.placements.at(move.shard).record.HasNode(move.target_node));
 }
 
-bool IsMoveDone(const ClusterView& view, const SlotMove& move) {
-  const OperationRecord* migration = FindMigration(view, move);
-  return migration != nullptr ? migration->IsFinished() : move.migration != OperationId{};
-}
-
-bool IsMoveDone(const ClusterView& view, const CopyMove& move) {
-  return move.is_started && IsShardSettled(view, move.shard);
-}
-
-// Fails if a move was cancelled or can no longer start.
-Status CheckMoves(const ClusterView& view, const OperationRecord& operation) {
+// Fails if the operator has cancelled one of the operation's children, or one has failed.
+Status CheckChildren(const ClusterView& view, const OperationRecord& operation) {
+  const auto make_error = [](const OperationRecord& child) {
+    return MakeError(ErrorCode::kAborted, "{} {} ended as {}: {}", GetName(child.type), child.id,
+                     GetName(child.state), child.detail);
+  };
+  const std::set<ShardId> leaving_shards = ListLeavingShards(view);
   for (const SlotMove& move : operation.slot_moves) {
     const OperationRecord* migration = FindMigration(view, move);
-    if (migration != nullptr && migration->state > OperationState::kSucceeded) {
-      return MakeError(ErrorCode::kAborted, "migration {} ended as {}", migration->id,
-                       GetName(migration->state));
+    if (migration != nullptr && migration->state > OperationState::kSucceeded &&
+        !HasLostTarget(view, move, leaving_shards)) {
+      return make_error(*migration);
     }
   }
-  if (const CopyMove* move = FindImpossibleMove(view, operation.copy_moves)) {
-    return MakeError(ErrorCode::kConflict,
-                     "shard {} can no longer move from {} to {}; repeat the command", move->shard,
-                     move->source_node, move->target_node);
+  for (const auto& [id, child] : view.operations) {
+    if (child.record.parent == operation.id && child.record.type != OperationType::kMigration &&
+        child.record.state > OperationState::kSucceeded) {
+      return make_error(child.record);
+    }
   }
   return {};
 }
 
-std::optional<PlanStep> PlanMigrations(const PlanInputs& inputs,
-                                       Versioned<OperationRecord> parent) {
-  std::set<ShardId> busy_shards;
-  for (const SlotMove& move : parent.record.slot_moves) {
-    if (move.migration != OperationId{} && !IsMoveDone(inputs.view, move))
-      busy_shards.insert({move.source, move.target});
-  }
-  Versioned<OperationCounterRecord> counter = inputs.view.operation_counter;
-  PlanStep step;
-  for (SlotMove& move : parent.record.slot_moves) {
-    if (move.migration != OperationId{} || busy_shards.contains(move.source) ||
-        busy_shards.contains(move.target))
-      continue;
-    busy_shards.insert({move.source, move.target});
-    move.migration = {++counter.record.last_id.value};
-    AddSwap(step.transaction,
-            OperationRecord{.id = move.migration,
-                            .type = OperationType::kMigration,
-                            .shard = move.target,
-                            .slots = move.slots,
-                            .created_at = inputs.now,
-                            .parent = parent.record.id},
-            0);
-    if (step.transaction.writes.size() == kMaxMigrationsPerStep) break;
-  }
-  if (step.transaction.writes.empty()) return std::nullopt;
-  step.description = fmt::format("operation {} starts {} migrations", parent.record.id,
-                                 step.transaction.writes.size());
-  AddSwap(step.transaction, counter.record, counter.revision);
-  AddSwap(step.transaction, parent.record, parent.revision);
-  return step;
+bool AreMovesDone(const ClusterView& view, const OperationRecord& operation) {
+  const auto has_succeeded = [&](const SlotMove& move) {
+    const OperationRecord* migration = FindMigration(view, move);
+    return IsMoveDone(view, move) &&
+           (migration == nullptr || migration->state == OperationState::kSucceeded);
+  };
+  return std::ranges::all_of(operation.slot_moves, has_succeeded) &&
+         std::ranges::all_of(operation.copy_moves, std::bind_front(IsCopyMoveDone, std::cref(view),
+                                                                   std::cref(operation))) &&
+         (!BalancesCopies(operation) || BalanceCopies(view, operation, 1).empty());
 }
 
-// Concurrent requests can each pass the check that no slots are moving. Only the oldest one runs.
+// Concurrent requests can each pass CheckReshardingAllowed. Then only the oldest one runs.
 std::optional<PlanStep> PlanReshardingStart(const PlanInputs& inputs,
                                             const Versioned<OperationRecord>& operation) {
-  using enum OperationType;
   const OperationRecord& record = operation.record;
-  for (const auto& [id, versioned] : inputs.view.operations) {
-    const OperationRecord& other = versioned.record;
-    if (id >= record.id || other.IsFinished() ||
-        (other.type != kRebalance && other.type != kRemoveShard)) {
-      continue;
-    }
-    if (other.type == kRemoveShard && record.type == kRemoveShard && other.shard == record.shard) {
+  for (const auto& [id, other] : inputs.view.operations) {
+    if (id < record.id && !other.record.IsFinished() &&
+        record.type == OperationType::kRemoveShard && other.record.type == record.type &&
+        other.record.shard == record.shard) {
       return std::nullopt;
     }
-    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed,
-                            fmt::format("operation {} is moving slots; repeat the command", id));
+  }
+  if (const Status status = CheckReshardingAllowed(inputs.view, record); !status) {
+    return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
   }
   return PlanOperationStart(operation);
 }
@@ -128,55 +108,69 @@ std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
             "a new shard requires {} available nodes and fewer than {} shards; there are {} and {}",
             kCopiesPerShard, kMaxShardCount, selector.candidate_count(), view.shards.size()));
   }
-  shard = {static_cast<uint32_t>(view.shards.size() + view.cluster->removed_shards.size())};
-  // `pinkv recover-etcd` skips ids.
-  if (!view.shards.empty()) shard = std::max(shard, ShardId{view.shards.rbegin()->first.value + 1});
-  for (const ShardId removed : view.cluster->removed_shards) {
-    shard = std::max(shard, ShardId{removed.value + 1});
-  }
+  shard = GetNextShardId(view);
   PlanStep step = PlanOperationStart(operation);
   // Without this condition, a delayed step could create a shard that was added and removed since.
   RequireUnchanged(step.transaction,
                    Versioned<ClusterRecord>{*view.cluster, view.cluster_revision});
-  AddSwap(step.transaction, ShardRecord{.id = shard}, 0);
-  AddSwap(step.transaction, RoutingRecord{.id = shard}, 0);
-  AddSwap(step.transaction, PlaceShards(selector, {&shard, 1}).front(), 0);
+  AddShardCreation(step.transaction, PlaceShards(selector, {&shard, 1}).front());
   return step;
 }
 
-std::optional<PlanStep> PlanSlotMoves(const PlanInputs& inputs,
-                                      Versioned<OperationRecord> operation) {
+std::optional<PlanStep> PlanResharding(const PlanInputs& inputs,
+                                       const Versioned<OperationRecord>& operation) {
+  const ClusterView& view = inputs.view;
   const OperationRecord& record = operation.record;
-  if (record.type == OperationType::kRemoveShard && inputs.view.IsShardRemoved(record.shard)) {
+  if (record.type == OperationType::kRemoveShard && view.IsShardRemoved(record.shard)) {
     return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
   }
   if (record.state == OperationState::kQueued) return PlanReshardingStart(inputs, operation);
-  if (const Status status = CheckMoves(inputs.view, record); !status) {
+  if (const Status status = CheckChildren(view, record); !status) {
     return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, status.error().message);
   }
-  const auto is_done = [&](const auto& move) { return IsMoveDone(inputs.view, move); };
-  if (!std::ranges::all_of(record.slot_moves, is_done) ||
-      !std::ranges::all_of(record.copy_moves, is_done)) {
-    return IsRepairActive(inputs.view) ? std::nullopt
-                                       : PlanMigrations(inputs, std::move(operation));
+  if (record.type == OperationType::kRemoveShard) return std::nullopt;
+  const bool are_moves_done = AreMovesDone(view, record);
+  if (record.type == OperationType::kResize) {
+    if (auto step = PlanResizeStep(inputs, operation, are_moves_done)) return step;
+    if (!are_moves_done || !IsResizeTargetReached(view, record)) return std::nullopt;
   }
-  if (record.type == OperationType::kRebalance)
-    return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
-  if (inputs.view.slot_owners &&
-      std::ranges::count(*inputs.view.slot_owners, std::optional(record.shard)) > 0) {
-    return PlanOperationEnd(
-        operation, inputs.now, OperationState::kFailed,
-        fmt::format("shard {} has received other slots; repeat the command", record.shard));
-  }
+  if (are_moves_done) return PlanOperationEnd(operation, inputs.now, OperationState::kSucceeded);
+  if (record.type == OperationType::kRelieveShard) return PlanReliefAbort(inputs, operation);
   return std::nullopt;
+}
+
+Status CheckReshardingAllowed(const ClusterView& view, const OperationRecord& operation) {
+  using enum OperationType;
+  if (operation.type == kRelieveShard || operation.parent != OperationId{}) return {};
+  std::set<ShardId> removed_shards(operation.removed_shards.begin(),
+                                   operation.removed_shards.end());
+  if (operation.type == kRemoveShard) removed_shards.insert(operation.shard);
+  for (const auto& [id, entry] : view.operations) {
+    const OperationRecord& other = entry.record;
+    if ((operation.id != OperationId{} && id >= operation.id) || other.IsFinished() ||
+        !HasMovePlan(other.type) || other.type == kRelieveShard) {
+      continue;
+    }
+    if (other.type == kResize || operation.type == kResize ||
+        (other.type == kRebalance && operation.type == kRebalance)) {
+      return MakeError(ErrorCode::kConflict,
+                       "operation {} ({}) is still moving slots; wait for it or cancel it", id,
+                       GetName(other.type));
+    }
+    if (other.type == kRemoveShard) removed_shards.insert(other.shard);
+  }
+  const auto is_removed = [&](const auto& entry) { return removed_shards.contains(entry.first); };
+  if (removed_shards.empty() || !std::ranges::all_of(view.shards, is_removed)) return {};
+  return MakeError(ErrorCode::kConflict, "shard {} is the last shard that would remain",
+                   operation.type == kRemoveShard ? operation.shard : *removed_shards.begin());
 }
 
 void SumMoveProgress(const ClusterView& view, OperationRecord& operation) {
   size_t done_count = 0;
   operation.bytes_done = 0;
   std::string delay;
-  const auto count_move = [&](const auto& move, const OperationRecord* transfer) {
-    if (IsMoveDone(view, move)) {
+  const auto count_move = [&](const auto& move, bool is_done, const OperationRecord* transfer) {
+    if (is_done) {
       ++done_count;
       operation.bytes_done += move.bytes;
     } else if (transfer != nullptr) {
@@ -185,18 +179,21 @@ void SumMoveProgress(const ClusterView& view, OperationRecord& operation) {
     }
   };
   std::map<ShardId, const OperationRecord*> syncs;
-  const OperationRecord* oldest_sync = nullptr;
   for (const auto& [id, other] : view.operations) {
     if (other.record.type != OperationType::kSync || other.record.IsFinished()) continue;
     syncs[other.record.shard] = &other.record;
-    if (oldest_sync == nullptr) oldest_sync = &other.record;
   }
-  for (const SlotMove& move : operation.slot_moves) count_move(move, FindMigration(view, move));
-  for (const CopyMove& move : operation.copy_moves)
-    count_move(move, move.is_started ? syncs[move.shard] : nullptr);
-  if (IsRepairActive(view)) {
-    if (delay.empty() && oldest_sync != nullptr) delay = DescribeTransfer(*oldest_sync);
-    delay.insert(0, "; waiting for repairs");
+  for (const SlotMove& move : operation.slot_moves) {
+    // A move that has not started waits for the sync of its target, if that has one.
+    const OperationRecord* sync = syncs[move.target];
+    if (move.migration == OperationId{} && sync != nullptr && delay.empty()) {
+      delay = DescribeTransfer(*sync);
+    }
+    count_move(move, IsMoveDone(view, move), FindMigration(view, move));
+  }
+  for (const CopyMove& move : operation.copy_moves) {
+    count_move(move, IsCopyMoveDone(view, operation, move),
+               move.is_started ? syncs[move.shard] : nullptr);
   }
   operation.detail = fmt::format("{} of {} moves done{}", done_count,
                                  operation.slot_moves.size() + operation.copy_moves.size(), delay);

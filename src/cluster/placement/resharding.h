@@ -1,4 +1,4 @@
-// The add-shard, remove-shard and rebalance operations.
+// The start, progress and end of add-shard and of the operations that have a plan of moves.
 #pragma once
 
 #include <optional>
@@ -11,12 +11,16 @@ namespace pinkv {
 std::optional<PlanStep> PlanShardAddition(const PlanInputs& inputs,
                                           Versioned<OperationRecord> operation);
 
-// Starts the slot moves of a rebalance or shard removal as migrations, one per shard at a time. It
-// ends a rebalance when all moves are done. A removal is ended by the emptied shard's primary.
-std::optional<PlanStep> PlanSlotMoves(const PlanInputs& inputs,
-                                      Versioned<OperationRecord> operation);
+// Starts an operation with a plan, and ends it once its target holds. A removal is ended by the
+// emptied shard's primary.
+std::optional<PlanStep> PlanResharding(const PlanInputs& inputs,
+                                       const Versioned<OperationRecord>& operation);
 
-// Sets the byte counts and the detail of an unfinished rebalance or shard removal.
+// Fails if `operation` cannot run beside the unfinished ones with lower ids: their targets would
+// contradict each other, or no shard would remain.
+Status CheckReshardingAllowed(const ClusterView& view, const OperationRecord& operation);
+
+// Sets the byte counts and the detail of an unfinished operation with a plan.
 void SumMoveProgress(const ClusterView& view, OperationRecord& operation);
 
 }  // namespace pinkv

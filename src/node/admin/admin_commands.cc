@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <span>
 
 #include "cluster/migration/slot_exporter.h"
 #include "cluster/placement/copy_moves.h"
+#include "cluster/placement/initialization.h"
 #include "node/admin/archive_settings.h"
 #include "node/admin/cluster_status.h"
 #include "node/admin/cluster_update.h"
@@ -245,29 +247,46 @@ Reply HandleAddShard(AdminContext& context, Parameters /*parameters*/) {
   co_return co_await FormatOperation(context, co_await RequestShardAddition(context.loop));
 }
 
-// REMOVE-SHARD has one parameter, and REBALANCE has none.
-Reply HandleResharding(AdminContext& context, Parameters parameters) {
-  std::optional<ShardId> removed_shard;
-  if (!parameters.empty()) {
-    CO_ASSIGN_OR_RETURN(removed_shard, ParseShardId(*context.loop.cluster.view(), parameters[0]));
-  }
-  const OperationType type =
-      removed_shard ? OperationType::kRemoveShard : OperationType::kRebalance;
-  for (const auto& [id, operation] : context.loop.cluster.view()->operations) {
-    const OperationRecord& other = operation.record;
-    if (other.type == type && !other.IsFinished() &&
-        other.shard == removed_shard.value_or(other.shard)) {
-      co_return co_await FormatOperation(context, other);
-    }
-  }
-  CO_ASSIGN_OR_RETURN(auto operation, co_await PrepareResharding(context.loop, removed_shard));
-  co_return co_await FormatOperation(context,
-                                     co_await StoreOperation(context.loop, std::move(operation)));
+Reply HandleRemoveShard(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ShardId shard,
+                      ParseShardId(*context.loop.cluster.view(), parameters[0]));
+  co_return co_await FormatOperation(
+      context, co_await RequestResharding(context.loop, {OperationType::kRemoveShard, shard}));
 }
 
-Reply HandlePlanRebalance(AdminContext& context, Parameters /*parameters*/) {
-  CO_ASSIGN_OR_RETURN(const auto operation, co_await PrepareResharding(context.loop, std::nullopt));
+// A rebalance has no parameter. A resize has the shard count, and then the nodes to drain.
+Result<ReshardingRequest> ParseReshardingRequest(Parameters parameters) {
+  if (parameters.empty()) return ReshardingRequest{OperationType::kRebalance};
+  ASSIGN_OR_RETURN(const uint64_t shard_count, ParseNumber("SHARD_COUNT", parameters[0]));
+  if (shard_count == 0 || shard_count > kMaxShardCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "SHARD_COUNT is {}, expected 1 to {}",
+                     shard_count, kMaxShardCount);
+  }
+  const std::set<std::string> nodes(parameters.begin() + 1, parameters.end());
+  return ReshardingRequest{.type = OperationType::kResize,
+                           .shard_count = shard_count,
+                           .drained_nodes = {nodes.begin(), nodes.end()}};
+}
+
+Reply HandleResharding(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ReshardingRequest request, ParseReshardingRequest(parameters));
+  co_return co_await FormatOperation(context, co_await RequestResharding(context.loop, request));
+}
+
+Reply HandlePlanResharding(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const ReshardingRequest request, ParseReshardingRequest(parameters));
+  CO_ASSIGN_OR_RETURN(const auto operation, co_await PrepareResharding(context.loop, request));
   co_return EncodeRecord(operation);
+}
+
+Reply HandleBalancer(AdminContext& context, Parameters parameters) {
+  const std::string action = absl::AsciiStrToLower(parameters[0]);
+  if (action != "pause" && action != "resume") {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "unknown action {:?}, expected PAUSE or RESUME", parameters[0]);
+  }
+  CO_RETURN_IF_ERROR(co_await SetBalancerPaused(*context.loop.metadata, action == "pause"));
+  co_return FormatJson(true);
 }
 
 Reply HandleCancel(AdminContext& context, Parameters parameters) {
@@ -402,9 +421,13 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"drain-node", "DRAIN-NODE NAME", 1, 1, HandleDrainNode},
     {"disk-lost", "DISK-LOST NAME", 1, 1, HandleDiskLost},
     {"add-shard", "ADD-SHARD", 0, 0, HandleAddShard},
-    {"remove-shard", "REMOVE-SHARD SHARD", 1, 1, HandleResharding},
+    {"remove-shard", "REMOVE-SHARD SHARD", 1, 1, HandleRemoveShard},
     {"rebalance", "REBALANCE", 0, 0, HandleResharding},
-    {"plan-rebalance", "PLAN-REBALANCE", 0, 0, HandlePlanRebalance},
+    {"plan-rebalance", "PLAN-REBALANCE", 0, 0, HandlePlanResharding},
+    {"resize", "RESIZE SHARD_COUNT [DRAINED_NODE ...]", 1, SIZE_MAX, HandleResharding},
+    {"plan-resize", "PLAN-RESIZE SHARD_COUNT [DRAINED_NODE ...]", 1, SIZE_MAX,
+     HandlePlanResharding},
+    {"balancer", "BALANCER PAUSE|RESUME", 1, 1, HandleBalancer},
     {"cancel", "CANCEL OPERATION_ID", 1, 1, HandleCancel},
     {"recover-shard", "RECOVER-SHARD SHARD [FROM-NODE NAME] [ACCEPT-DATA-LOSS]", 1, 4,
      HandleRecoverShard},

@@ -78,6 +78,18 @@ std::string DescribeSharedDomains(const DomainSpread& spread) {
   return fmt::to_string(fmt::join(descriptions, "; "));
 }
 
+// Empty unless a node that could otherwise receive copies lacks the memory.
+std::string DescribeMemoryShortage(const ClusterView& view) {
+  const auto count = std::ranges::count_if(view.nodes, [&](const auto& entry) {
+    return entry.second.record.is_memory_low && IsNodeAvailable(view, entry.first);
+  });
+  if (count == 0) return {};
+  return fmt::format(
+      "{} nodes have no memory for the indexes of another copy, so moves may wait; add a node or "
+      "raise `memory`",
+      count);
+}
+
 // Sums the counts of all copies. A copy that reports no count may have such files.
 Json SummarizeOlderFormats(const Json& shards) {
   int64_t file_count = 0;
@@ -177,6 +189,7 @@ Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const
           {"healthy", is_replicated && !awaits_clients && condition_problems.empty()},
           {"replicated", is_replicated},
           {"serving", primary.is_primary && caught_up_voter_count >= 2},
+          {"saturation", primary.saturation},
           {"placement", placed_nodes},
           {"copies", std::move(copies)},
           {"detail", fmt::format("{}", fmt::join(problems, "; "))}};
@@ -199,6 +212,7 @@ Json BuildNodeStatus(const NodeRecord& node, const NodeReports& reports) {
                  {"lost", node.is_lost},
                  {"disk_lost", !node.lost_copies.empty()},
                  {"disk_low", node.is_disk_low},
+                 {"memory_low", node.is_memory_low},
                  {"disk_full", node.is_disk_full},
                  {"up", report.has_value()},
                  {"detail", report ? "" : report.error().message}});
@@ -299,11 +313,15 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
                           OperationRecord operation) {
   using enum OperationType;
   const bool empties_node = operation.type == kReplaceNode || operation.type == kDrainNode;
-  const bool has_moves = operation.type == kRebalance || operation.type == kRemoveShard;
+  const bool has_moves = HasMovePlan(operation.type);
   const bool has_shard = !empties_node && operation.type != kRebalance &&
+                         operation.type != kResize &&
                          (operation.type != kAddShard || operation.attempt > 0);
   if (empties_node && !operation.IsFinished()) SumSyncProgress(view, operation);
   if (has_moves && !operation.IsFinished()) SumMoveProgress(view, operation);
+  if (operation.type == kDrainNode && !operation.IsFinished() && operation.detail.empty()) {
+    operation.detail = DescribeMemoryShortage(view);
+  }
   for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
     AppendDetail(operation, DescribeAwaitedCopy(view, reports, node, shard));
   }
@@ -326,6 +344,8 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
           {"source_node", operation.source_node},
           {"target_node", operation.target_node},
           {"detail", operation.detail},
+          {"added_shards", operation.added_shards},
+          {"removed_shards", operation.removed_shards},
           {"created_at", operation.created_at},
           {"finished_at", operation.finished_at}};
 }
@@ -386,6 +406,15 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
   status["older_formats"] = SummarizeOlderFormats(status["shards"]);
   const Status repair_status = CheckRepairAllowed(view);
   status["repair_detail"] = repair_status ? "" : repair_status.error().message;
+  const auto awaits_repair = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.record.nodes, [&](const std::string& node) {
+      return view.HasNodeFlag(node, &NodeRecord::is_lost);
+    });
+  };
+  if (repair_status && std::ranges::any_of(view.placements, awaits_repair)) {
+    status["repair_detail"] = DescribeMemoryShortage(view);
+  }
+  status["balancer_paused"] = view.cluster && view.cluster->is_balancer_paused;
   status["placement_detail"] = DescribeSharedDomains(spread);
   status["healthy"] =
       are_shards_healthy && !has_unhealthy_condition && routed_slot_count == kSlotCount;

@@ -202,6 +202,14 @@ void AddConditionMetrics(MetricWriter& writer, const NodeReport& report,
                        condition.shard ? std::to_string(condition.shard->value) : "")] = 1;
   }
   writer.AddFamily("condition", "gauge", "1 for each raised condition.", raised);
+  std::map<std::string, uint64_t> hot_slots;
+  for (const CopyReport& copy : report.copies) {
+    if (!copy.saturation || !copy.saturation->hot_slot) continue;
+    hot_slots[FormatLabel("shard", std::to_string(copy.shard.value))] =
+        copy.saturation->hot_slot->value;
+  }
+  writer.AddFamily("shard_hot_slot", "gauge", "The slot with most of a saturated shard's load.",
+                   hot_slots);
   std::map<std::string, uint64_t> counts;
   for (const auto& [name, count] : resources.unhealthy_counts) {
     counts[FormatLabel("name", name)] = count;

@@ -31,7 +31,21 @@ CommandFamily GetFamily(const Command& command) {
   return family;
 }
 
-CopyActivity DescribeCopy(const ClientPort& port) {
+Task<std::vector<CopyActivity>> DescribeCopies(bool includes_hot_spots, NodeLoop& loop) {
+  std::vector<CopyActivity> copies;
+  for (const ClientPort* port : loop.client_ports) {
+    if (port->context.copy == nullptr) continue;
+    copies.push_back(DescribeCopyActivity(*port));
+    if (!includes_hot_spots) continue;
+    copies.back().hot_spots = port->statistics.key_samples().FindHotSpots(loop.runtime.Now());
+    copies.back().saturation = port->context.copy->saturation;
+  }
+  co_return copies;
+}
+
+}  // namespace
+
+CopyActivity DescribeCopyActivity(const ClientPort& port) {
   const ServedCopy& copy = *port.context.copy;
   const StorageContext& storage = copy.store.context();
   CopyActivity activity{
@@ -61,19 +75,6 @@ CopyActivity DescribeCopy(const ClientPort& port) {
   }
   return activity;
 }
-
-Task<std::vector<CopyActivity>> DescribeCopies(bool includes_hot_spots, NodeLoop& loop) {
-  std::vector<CopyActivity> copies;
-  for (const ClientPort* port : loop.client_ports) {
-    if (port->context.copy == nullptr) continue;
-    copies.push_back(DescribeCopy(*port));
-    if (!includes_hot_spots) continue;
-    copies.back().hot_spots = port->statistics.key_samples().FindHotSpots(loop.runtime.Now());
-  }
-  co_return copies;
-}
-
-}  // namespace
 
 Task<NodeActivity> CollectNodeActivity(NodeLoop& loop, bool includes_hot_spots) {
   NodeActivity activity{.name = loop.node.info.name, .started_at = loop.node.info.started_at};

@@ -6,11 +6,13 @@
 #include <vector>
 
 #include "cluster/metadata/json.h"
+#include "node/admin/node_report.h"
 #include "server/connection/request_statistics.h"
 
 namespace pinkv {
 
 class NodeLoop;
+struct ClientPort;
 
 struct CommandFamily {
   std::string_view name;
@@ -37,6 +39,7 @@ struct CopyActivity {
   uint64_t cache_miss_count = 0;
   uint64_t disk_read_count = 0;
   HotSpots hot_spots;
+  std::optional<ShardSaturation> saturation{};
 
   // Not in the JSON form.
   std::map<CommandFamily, FamilyActivity> families;
@@ -62,9 +65,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotSpots, slots, keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyActivity, shard, is_primary, request_count,
                                                 write_count, latencies, error_count,
                                                 cache_lookup_count, cache_miss_count,
-                                                disk_read_count, hot_spots)
+                                                disk_read_count, hot_spots, saturation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeActivity, name, started_at, monotonic_time_us,
                                                 cpu_time_per_core_us, copies)
+
+// `port` belongs to a copy. The result has no key names.
+CopyActivity DescribeCopyActivity(const ClientPort& port);
 
 // Asks every event loop of this node. Hot spots have key names, so only an administrator gets them.
 Task<NodeActivity> CollectNodeActivity(NodeLoop& loop, bool includes_hot_spots);

@@ -95,9 +95,9 @@ Status CheckDiskFlag(const NodeRecord& node, uint64_t free_bytes, DiskDemand dem
       demand.reserve_bytes);
 }
 
-bool HasPlacedCopy(const ClusterView& view, const std::string& node) {
-  return std::ranges::any_of(view.placements,
-                             [&](const auto& entry) { return entry.second.record.HasNode(node); });
+size_t CountPlacedCopies(const ClusterView& view, const std::string& node) {
+  return std::ranges::count_if(
+      view.placements, [&](const auto& entry) { return entry.second.record.HasNode(node); });
 }
 
 // A hung disk must not keep the node from publishing is_disk_failed.
@@ -118,7 +118,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   DiskDemand demand = space.demand;
   demand.copy_bytes = std::max(demand.copy_bytes, remote_copy_bytes);
   // A copy that cannot be created or opened needs the minimum reserve too.
-  if (demand.reserve_bytes == 0 && HasPlacedCopy(*loop.cluster.view(), node.options.name)) {
+  if (demand.reserve_bytes == 0 && CountPlacedCopies(*loop.cluster.view(), node.options.name) > 0) {
     demand.reserve_bytes = kReservedSegmentCount * space.segment_size_bytes;
   }
 
@@ -133,6 +133,10 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;
   record.is_overloaded = node.is_overloaded;
+  if (loop.cluster.view()->IsFormatLevel5Enabled()) record.max_copy_count = node.max_copy_count;
+  record.is_memory_low =
+      record.max_copy_count > 0 &&
+      CountPlacedCopies(*loop.cluster.view(), record.name) >= record.max_copy_count;
   // The secret may have been rotated.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   // Version 0.4 drops these when it sets a flag.

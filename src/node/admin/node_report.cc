@@ -47,6 +47,7 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                     .request_count = copy.request_count,
                     .follows_primary = replication.follows_primary,
                     .pending_configuration = std::move(replication.pending_configuration),
+                    .saturation = copy.saturation,
                     .commit_waits = replication.commit_waits,
                     .archive = archive::FindCursorState(copy.store)};
   for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {

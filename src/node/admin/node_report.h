@@ -13,6 +13,7 @@
 #include "cluster/metadata/json.h"
 #include "runtime/async/runtime.h"
 #include "server/connection/node_security.h"
+#include "server/execution/slot_load_meter.h"
 #include "streaming/archive/log_tracker.h"
 
 namespace pinkv {
@@ -60,8 +61,9 @@ struct CopyReport {
   int64_t library_client_ms = -1;
   bool follows_primary = false;
   std::optional<VoterConfiguration> pending_configuration{};  // Only unless it serves.
-  bool is_converting = false;     // It converts files of older formats, or waits for its turn.
-  LatencyHistogram commit_waits;  // Not in the JSON form.
+  bool is_converting = false;  // It converts files of older formats, or waits for its turn.
+  std::optional<ShardSaturation> saturation{};
+  LatencyHistogram commit_waits;                  // Not in the JSON form.
   std::optional<archive::CursorState> archive{};  // Not in the JSON form.
 };
 
@@ -88,6 +90,7 @@ void from_json(const Json& input, Severity& severity);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConditionReport, name, shard, severity, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicationStatus::Replica, copy, is_caught_up, lag_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoterConfiguration, primary, replica_voters, witness)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardSaturation, cause, hot_slot, hot_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeaseReport, holder, type, address, pinned_bytes,
                                                 idle_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StoreReport, first_address, applied_address,
@@ -99,7 +102,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primar
                                                 followers, leases, request_count, reopened_ms,
                                                 library_client_ms, follows_primary,
                                                 pending_configuration, is_converting,
-                                                promised_epoch)
+                                                promised_epoch, saturation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

@@ -21,11 +21,6 @@ constexpr Duration kViewTimeout = 500ms;
 // A progress report conflicts with a cancellation.
 constexpr int kMaxCancellationAttempts = 10;
 
-Status CheckNodeExists(const ClusterView& view, const std::string& name) {
-  if (view.nodes.contains(name)) return {};
-  return MakeError(ErrorCode::kNotFound, "no node named {:?} is registered", name);
-}
-
 // The replicas in the shard's placement, ordered by the number of primaries on their nodes.
 std::vector<Member> ListFailoverCandidates(const ClusterView& view, const ShardRecord& shard) {
   std::map<std::string, size_t> primary_counts;
@@ -46,6 +41,11 @@ std::vector<Member> ListFailoverCandidates(const ClusterView& view, const ShardR
 }
 
 }  // namespace
+
+Status CheckNodeExists(const ClusterView& view, const std::string& name) {
+  if (view.nodes.contains(name)) return {};
+  return MakeError(ErrorCode::kNotFound, "no node named {:?} is registered", name);
+}
 
 Result<SlotSet> ParseSlots(std::string_view text) {
   if (std::ranges::count(text, ',') >= kSlotCount) {
@@ -133,7 +133,10 @@ Task<Result<OperationRecord>> RequestShardAddition(NodeLoop& loop) {
 Task<Result<OperationRecord>> RequestMigration(NodeLoop& loop, SlotSet slots, ShardId target) {
   for (const auto& [id, operation] : loop.cluster.view()->operations) {
     const OperationRecord& other = operation.record;
-    if (other.type == OperationType::kRemoveShard && other.shard == target && !other.IsFinished()) {
+    const bool removes_target =
+        (other.type == OperationType::kRemoveShard && other.shard == target) ||
+        std::ranges::count(other.removed_shards, target) > 0;
+    if (removes_target && !other.IsFinished()) {
       co_return MakeError(ErrorCode::kConflict, "operation {} is removing shard {}", id, target);
     }
     if (other.type != OperationType::kMigration || other.IsFinished()) continue;

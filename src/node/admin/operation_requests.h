@@ -10,6 +10,7 @@
 
 namespace pinkv {
 
+Status CheckNodeExists(const ClusterView& view, const std::string& name);
 // Parses "FIRST[-LAST]", or several of those separated by commas.
 Result<SlotSet> ParseSlots(std::string_view text);
 // Fails unless `text` is the id of a shard in `view`.

@@ -1,13 +1,16 @@
 #include "node/admin/placement_requests.h"
 
 #include <algorithm>
+#include <cmath>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/logging.h"
 #include "base/serialization.h"
-#include "cluster/placement/copy_moves.h"
-#include "cluster/placement/slot_balance.h"
+#include "cluster/placement/reconciler.h"
+#include "cluster/placement/resharding.h"
+#include "cluster/placement/resize.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/operation_requests.h"
 #include "storage/store/manifest.h"
@@ -15,7 +18,9 @@
 namespace pinkv {
 namespace {
 
-constexpr Duration kWriteSampleTime = 1s;
+// A new primary, or one whose slots have changed, has a measurement by then.
+constexpr Duration kMaxMeasurementDelay = 3 * SlotLoadMeter::kInterval;
+constexpr size_t kMaxConcurrentMeasurements = 512;
 // It spans a failover, and is shorter than the timeout of the command line.
 constexpr Duration kSlotLoadTimeout = 10s;
 constexpr Duration kSlotLoadRetryDelay = 100ms;
@@ -48,31 +53,47 @@ Task<Result<std::vector<SlotLoad>>> FetchShardLoads(NodeLoop& loop, ShardId shar
   const MonotonicTime deadline = loop.runtime.Now() + kSlotLoadTimeout;
   while (true) {
     const auto reply = co_await SampleCurrentPrimary(loop, shard, deadline - loop.runtime.Now());
-    if (reply) co_return Decode<std::vector<SlotLoad>>(*reply);
+    if (reply) {
+      CO_ASSIGN_OR_RETURN(auto loads, Decode<std::vector<SlotLoad>>(*reply));
+      const ClusterView& view = *loop.cluster.view();
+      std::erase_if(loads, [&](const SlotLoad& load) {
+        return load.slot.value >= kSlotCount || view.FindSlotOwner(load.slot) != shard;
+      });
+      // Version 0.4 reports its writes, which cannot be compared with a load.
+      if (!view.IsFormatLevel5Enabled()) {
+        for (SlotLoad& load : loads) load.load = 0;
+      }
+      co_return loads;
+    }
     co_await loop.runtime.Sleep(kSlotLoadRetryDelay);
-    if (loop.runtime.Now() + kWriteSampleTime >= deadline) {
+    if (loop.runtime.Now() + SlotLoadMeter::kInterval >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot measure shard {}: {}", shard,
                           reply.error());
     }
   }
 }
 
-Task<Result<std::vector<SlotLoad>>> FetchSlotLoads(NodeLoop& loop, const ClusterView& view) {
-  std::vector<SlotLoad> loads(kSlotCount);
-  for (uint16_t slot = 0; slot < kSlotCount; ++slot) loads[slot].slot = {slot};
-  auto next_shard = view.shards.begin();
-  const auto fetch_loads = [&](size_t /*index*/) -> Task<Status> {
-    const ShardId shard = (next_shard++)->first;
-    CO_ASSIGN_OR_RETURN(const auto shard_loads, co_await FetchShardLoads(loop, shard));
-    for (const SlotLoad& load : shard_loads) {
-      if (load.slot.value < kSlotCount && view.FindSlotOwner(load.slot) == shard)
-        loads[load.slot.value] = load;
+struct Measurement {
+  ShardLoads loads;
+  Status status;  // Why one of the absent shards could not be measured.
+};
+
+Task<Measurement> MeasureShards(NodeLoop& loop, std::set<ShardId> shards) {
+  Measurement measurement;
+  auto next_shard = shards.begin();
+  const auto measure_shard = [&](size_t /*index*/) -> Task<Status> {
+    const ShardId shard = *next_shard++;
+    auto loads = co_await FetchShardLoads(loop, shard);
+    if (loads) {
+      measurement.loads[shard] = std::move(*loads);
+    } else if (measurement.status) {
+      measurement.status = std::unexpected(loads.error());
     }
     co_return {};
   };
-  CO_RETURN_IF_ERROR(
-      co_await RunConcurrently(loop.runtime, view.shards.size(), view.shards.size(), fetch_loads));
-  co_return loads;
+  (void)co_await RunConcurrently(loop.runtime, shards.size(), kMaxConcurrentMeasurements,
+                                 measure_shard);
+  co_return measurement;
 }
 
 Task<Status> WaitUntilCheckpointLacksSpace(Runtime& runtime, const Store& store) {
@@ -92,18 +113,24 @@ Task<Status> CheckpointImportedSlots(Runtime& runtime, Store& store) {
                           WaitUntilCheckpointLacksSpace(runtime, store));
 }
 
-Status CheckNoSlotMoves(const ClusterView& view) {
-  for (const auto& [id, operation] : view.operations) {
-    using enum OperationType;
-    const OperationType type = operation.record.type;
-    if (!operation.record.IsFinished() &&
-        (type == kMigration || type == kRebalance || type == kRemoveShard)) {
-      return MakeError(ErrorCode::kConflict,
-                       "operation {} ({}) is still moving slots; wait for it or cancel it", id,
-                       GetName(type));
-    }
+Status CheckRequest(const ClusterView& view, const ReshardingRequest& request) {
+  if (view.shards.empty()) return MakeError(ErrorCode::kNotFound, "the cluster has no shards");
+  if (request.type == OperationType::kResize && !view.IsFormatLevel5Enabled()) {
+    return MakeError(ErrorCode::kConflict,
+                     "a resize requires version 0.5 on every node; see the condition "
+                     "upgrade_incomplete");
   }
-  return {};
+  for (const std::string& node : request.drained_nodes)
+    RETURN_IF_ERROR(CheckNodeExists(view, node));
+  return CheckReshardingAllowed(view, {.type = request.type, .shard = request.removed_shard});
+}
+
+bool HasSameTarget(const ClusterView& view, const OperationRecord& operation,
+                   const ReshardingRequest& request) {
+  if (operation.type != request.type) return false;
+  if (request.type != OperationType::kResize) return operation.shard == request.removed_shard;
+  return CountShardsAfterResize(view, operation) == request.shard_count &&
+         operation.drained_nodes == request.drained_nodes;
 }
 
 }  // namespace
@@ -111,47 +138,82 @@ Status CheckNoSlotMoves(const ClusterView& view) {
 Task<Result<std::string>> MeasureSlotLoads(Runtime& runtime, const ServedCopy& copy) {
   CO_RETURN_IF_ERROR(co_await WithTimeout(runtime, kSlotLoadTimeout,
                                           CheckpointImportedSlots(runtime, copy.store)));
-  const std::vector<uint32_t> start_counts = copy.slot_write_counts;
-  co_await runtime.Sleep(kWriteSampleTime);
-  const std::vector<uint32_t> end_counts = copy.slot_write_counts;
+  const SlotLoadMeter& meter = copy.slot_loads;
+  const MonotonicTime deadline = runtime.Now() + kMaxMeasurementDelay;
+  while (!copy.store.owned_slots().empty() && runtime.Now() < deadline &&
+         (meter.interval_count() == 0 || meter.slots() != copy.store.owned_slots())) {
+    co_await runtime.Sleep(kSlotLoadRetryDelay);
+  }
   const std::vector<uint64_t> slot_bytes =
       co_await MeasureSlotBytes(runtime, copy.store.leases().current_checkpoint().files);
+  const std::vector<double> slot_loads = meter.ComputeMeanLoads();
   std::vector<SlotLoad> loads;
+  // Most slots may have a load below 1, so each passes its fraction on to the next.
+  double fraction = 0;
   for (const SlotId slot : copy.store.owned_slots().ToVector()) {
-    loads.push_back(
-        {slot, slot_bytes[slot.value], end_counts[slot.value] - start_counts[slot.value]});
+    double load = 0;
+    fraction = std::modf(fraction + slot_loads[slot.value], &load);
+    loads.push_back({slot, slot_bytes[slot.value], static_cast<uint64_t>(load)});
   }
   co_return Encode(loads);
 }
 
-Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop,
-                                                std::optional<ShardId> removed_shard) {
-  const auto view = loop.cluster.view();
-  CO_RETURN_IF_ERROR(CheckNoSlotMoves(*view));
-  if (view->shards.empty()) co_return MakeError(ErrorCode::kNotFound, "the cluster has no shards");
-  if (removed_shard && view->shards.size() == 1) {
-    co_return MakeError(ErrorCode::kConflict, "shard {} is the last shard", *removed_shard);
+Task<ShardLoads> MeasureAvailableShards(NodeLoop& loop, std::set<ShardId> shards) {
+  co_return (co_await MeasureShards(loop, std::move(shards))).loads;
+}
+
+Task<Result<OperationRecord>> PrepareResharding(NodeLoop& loop, ReshardingRequest request) {
+  CO_RETURN_IF_ERROR(CheckRequest(*loop.cluster.view(), request));
+  std::set<ShardId> shards;
+  for (const auto& [id, shard] : loop.cluster.view()->shards) shards.insert(id);
+  Measurement measurement = co_await MeasureShards(loop, std::move(shards));
+  // A shard that was removed meanwhile does not matter.
+  const auto is_measured = [&](const auto& entry) {
+    return measurement.loads.contains(entry.first);
+  };
+  if (!std::ranges::all_of(loop.cluster.view()->shards, is_measured)) {
+    CO_RETURN_IF_ERROR(measurement.status);
   }
-  CO_ASSIGN_OR_RETURN(const auto loads, co_await FetchSlotLoads(loop, *view));
-  OperationRecord operation{
-      .type = removed_shard ? OperationType::kRemoveShard : OperationType::kRebalance,
-      .shard = removed_shard.value_or(ShardId{}),
-      .slot_moves = BalanceSlots(*view, loads, removed_shard)};
-  if (!removed_shard) {
-    const NodeReports reports =
-        co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
-    // A separation may have changed placements during the sample.
-    operation.copy_moves = BalanceCopies(*loop.cluster.view(), ListUnreachableNodes(reports));
+  const NodeReports reports =
+      co_await FetchNodeReports(loop.runtime, *loop.cluster.view(), loop.GetNodeCredentials());
+  const ClusterView& view = *loop.cluster.view();
+  CO_RETURN_IF_ERROR(CheckRequest(view, request));
+  OperationRecord operation{.type = request.type,
+                            .shard = request.removed_shard,
+                            .excluded_nodes = ListUnreachableNodes(reports),
+                            .drained_nodes = request.drained_nodes};
+  if (request.type == OperationType::kResize) {
+    CO_RETURN_IF_ERROR(SetResizeTarget(view, measurement.loads, request.shard_count, operation));
   }
-  std::map<std::optional<ShardId>, uint64_t> shard_bytes;
-  for (const SlotLoad& load : loads) shard_bytes[view->FindSlotOwner(load.slot)] += load.bytes;
-  for (CopyMove& move : operation.copy_moves) {
-    move.bytes = shard_bytes[move.shard];
-    operation.bytes_total += move.bytes;
+  co_return AddFirstPlan(view, std::move(measurement.loads), std::move(operation));
+}
+
+Task<Result<OperationRecord>> RequestResharding(NodeLoop& loop, ReshardingRequest request) {
+  for (const auto& [id, operation] : loop.cluster.view()->operations) {
+    if (!operation.record.IsFinished() &&
+        HasSameTarget(*loop.cluster.view(), operation.record, request)) {
+      co_return operation.record;
+    }
   }
-  for (const SlotMove& move : operation.slot_moves) operation.bytes_total += move.bytes;
-  CO_RETURN_IF_ERROR(CheckNoSlotMoves(*loop.cluster.view()));
-  co_return operation;
+  CO_ASSIGN_OR_RETURN(auto operation, co_await PrepareResharding(loop, std::move(request)));
+  co_return co_await StoreOperation(loop, std::move(operation));
+}
+
+Task<Status> SetBalancerPaused(MetadataStore& metadata, bool is_paused) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto cluster, co_await FetchRecordByKey<ClusterRecord>(
+                                          metadata, GetRecordKey(ClusterRecord{})));
+    if (std::exchange(cluster.record.is_balancer_paused, is_paused) == is_paused) co_return {};
+    // Version 0.4 would drop the field.
+    if (cluster.record.min_format_level < kVersion05FormatLevel) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "the balancer starts, and can be paused, once every node runs version "
+                          "0.5; see the condition upgrade_incomplete");
+    }
+    const auto revision = co_await SwapRecord(metadata, cluster.record, cluster.revision);
+    if (revision) co_return {};
+    if (revision.error().code != ErrorCode::kConflict) CO_RETURN_IF_ERROR(revision);
+  }
 }
 
 }  // namespace pinkv

@@ -48,7 +48,8 @@ struct NodeState {
   std::atomic<bool> is_overloaded = false;
   std::atomic<bool> is_registered = false;  // In an etcd whose records it has accepted.
   std::atomic<uint64_t> removed_stop_id =
-      0;  // The NodeRecord::stop_id that the registration found.
+      0;                                     // The NodeRecord::stop_id that the registration found.
+  std::atomic<uint32_t> max_copy_count = 0;  // See NodeRecord::max_copy_count.
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
   ReadLoadMeter read_load;

@@ -15,6 +15,7 @@
 #include "node/admin/full_disk_handover.h"
 #include "node/admin/full_replica_resync.h"
 #include "node/admin/recovery_fencing.h"
+#include "node/admin/saturation_monitor.h"
 #include "node/supervision/copy_health.h"
 #include "node/supervision/format_converter.h"
 #include "node/supervision/kept_file_collector.h"
@@ -163,6 +164,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));
   scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
+  scope.Spawn(MonitorSaturation(loop, copy));
   scope.Spawn(MonitorWrites(runtime, copy));
   scope.Spawn(MonitorOtherReplicas(context, *replicator));
   scope.Spawn(ReplaceUnreachablePrimary(context, *replicator, node.options.security.peers.tls));

@@ -51,6 +51,7 @@ struct CopySample {
   bool is_primary = false;
   uint64_t request_count = 0;
   MemoryUsage usage;
+  bool is_complete = false;
 };
 
 struct CopyLimits {
@@ -77,7 +78,8 @@ Task<std::vector<CopySample>> SampleCopies(NodeLoop& loop) {
   for (const auto& [shard, copy] : loop.open_copies) {
     const bool is_primary =
         copy->store.is_writing() || WillBecomePrimary(*loop.cluster.view(), *copy);
-    samples.push_back({copy->id, is_primary, copy->request_count, copy->store.GetMemoryUsage()});
+    samples.push_back({copy->id, is_primary, copy->request_count, copy->store.GetMemoryUsage(),
+                       copy->store.state() == StoreState::kComplete});
   }
   co_return samples;
 }
@@ -191,6 +193,23 @@ MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes,
           .index_headroom_bytes = SubtractSaturating(max_index_bytes, total_index_bytes)};
 }
 
+uint32_t ComputeMaxCopyCount(uint64_t limit_bytes, std::span<const uint64_t> index_bytes,
+                             uint32_t previous_count) {
+  // The planner cannot place this many before the node has seen some of them.
+  constexpr double kAmpleCopyCount = 4;
+  constexpr double kRisingMargin = 1.05;
+  const uint64_t total_bytes = std::reduce(index_bytes.begin(), index_bytes.end());
+  if (total_bytes == 0) return 0;
+  const auto max_bytes =
+      static_cast<double>(ComputeMemoryShare(limit_bytes, 0, 1).index_headroom_bytes);
+  const auto present_count = static_cast<double>(index_bytes.size());
+  double count = max_bytes * present_count / static_cast<double>(total_bytes);
+  if (previous_count > 0 && count > previous_count) {
+    count = std::max<double>(previous_count, count / kRisingMargin);
+  }
+  return count >= present_count + kAmpleCopyCount ? 0 : std::max(static_cast<uint32_t>(count), 1U);
+}
+
 uint64_t ComputeResidentTarget(uint64_t limit_bytes) {
   return limit_bytes - std::min(limit_bytes / 100 * kReservePercent,
                                 kFixedBurstBytes + limit_bytes / 100 * kBurstPercent);
@@ -288,6 +307,13 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
           .cache_bytes = capacities[index],
           .index_bytes = samples[index].usage.index_bytes + share.index_headroom_bytes};
     }
+
+    std::vector<uint64_t> complete_index_bytes;
+    for (const CopySample& sample : samples) {
+      if (sample.is_complete) complete_index_bytes.push_back(sample.usage.index_bytes);
+    }
+    node.max_copy_count =
+        ComputeMaxCopyCount(limit_bytes, complete_index_bytes, node.max_copy_count);
 
     const MonotonicTime now = control_loop.runtime.Now();
     memory_full.AddSample(now, CheckIndexMemory(share, usage.index_bytes, limit_bytes));

@@ -26,6 +26,11 @@ struct MemoryShare {
 MemoryShare ComputeMemoryShare(uint64_t limit_bytes, uint64_t total_index_bytes, size_t copy_count,
                                uint64_t correction_bytes = 0);
 
+// NodeRecord::max_copy_count, for copies with the mean of `index_bytes`, which has one element for
+// each complete copy. It rises above `previous_count` only with a margin.
+uint32_t ComputeMaxCopyCount(uint64_t limit_bytes, std::span<const uint64_t> index_bytes,
+                             uint32_t previous_count);
+
 // The resident size at which the caches stop growing. The rest of the limit is for bursts.
 uint64_t ComputeResidentTarget(uint64_t limit_bytes);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "cluster/placement/coordinator.h"
 #include "cluster/placement/export_selection.h"
 #include "cluster/placement/liveness.h"
 #include "cluster/placement/planner.h"
@@ -15,6 +16,7 @@
 #include "node/admin/node_conditions.h"
 #include "node/admin/node_probe.h"
 #include "node/admin/overload_monitor.h"
+#include "node/admin/placement_requests.h"
 #include "node/admin/record_exchange.h"
 #include "node/admin/upgrade_monitor.h"
 #include "node/admin/view_confirmer.h"
@@ -262,6 +264,7 @@ Task<Status> Node::RegisterAndFollowEtcd(const DataDirectoryContents& contents) 
   scope.Spawn(MonitorSuccessors(liveness));
   scope.Spawn(RepairUnreachableCopies(liveness));
   scope.Spawn(ClearOwnDownFlags(liveness));
+  scope.Spawn(RunCoordinator(liveness, std::bind_front(MeasureAvailableShards, std::ref(loop))));
   scope.Spawn(MonitorDomainSharing(loop));
   scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));

@@ -132,6 +132,7 @@ MonotonicTime Executor::SwitchChargedGroup(SchedulingGroup* group) {
 }
 
 void Executor::Charge(SchedulingGroup& group, Duration duration) const {
+  group.yielded_time_ += duration;
   group.virtual_time_ = std::min(std::max(group.virtual_time_, min_virtual_time_) +
                                      duration * SchedulingGroup::kDefaultWeight / group.weight_,
                                  min_virtual_time_ + kMaxVirtualTimeLead);

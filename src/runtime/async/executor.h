@@ -69,6 +69,8 @@ class SchedulingGroup : public IntrusiveListHook {
   explicit SchedulingGroup(uint32_t weight = kDefaultWeight) : weight_(weight) {}
 
   void set_weight(uint32_t weight) { weight_ = weight; }
+  // The total time for which its tasks have run after a yield.
+  Duration yielded_time() const { return yielded_time_; }
 
  private:
   friend class Executor;
@@ -76,6 +78,7 @@ class SchedulingGroup : public IntrusiveListHook {
   uint32_t weight_;
   // Time used, scaled by kDefaultWeight / weight_. The group with the lowest value runs next.
   Duration virtual_time_{};
+  Duration yielded_time_{};
   IntrusiveList<Waiter> yielded_;
 };
 

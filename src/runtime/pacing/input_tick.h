@@ -36,6 +36,7 @@ class InputTick {
     thread_load_ = load;
     uses_io_threads_ = uses_io_threads;
   }
+  double thread_load() const { return thread_load_; }
   // Postpones the next tick while the result exists, by one interval at most. A saturated loop then
   // finishes each tick's requests before it starts others, which keeps its turns short.
   [[nodiscard]] Hold HoldInput();

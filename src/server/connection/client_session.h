@@ -62,7 +62,8 @@ struct ClientPort {
   uint64_t rejected_connection_count = 0;
   uint64_t http_connection_count = 0;
   MonotonicTime next_http_log_time = MonotonicTime::min();
-  LoadCounts load_counts;
+  LoadCounts load_counts{.slot_loads =
+                             context.copy != nullptr ? &context.copy->slot_loads : nullptr};
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;

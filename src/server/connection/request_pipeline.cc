@@ -188,9 +188,6 @@ void RequestPipeline::BeginBatch() {
   needs_data_ = !requests().lookups().empty() && (store->is_writing() || MayReadAsReplica());
   if (!needs_data_) return;
   if (tick_ != nullptr) tick_->RecordRequests(requests().size());
-  for (const KeyLookup& lookup : requests().lookups()) {
-    __builtin_prefetch(&port_.context.copy->slot_write_counts[lookup.slot.value]);
-  }
   session_.replies.PrefetchBuffers();
 }
 
@@ -318,8 +315,21 @@ void RequestPipeline::SampleSlot(const Request& request, const ReplyCondition& c
   const bool has_keys = !request.keys.empty();
   // EXEC has the slot of its block.
   if (!has_keys && (condition.kind == ReplyCondition::kNone || !condition.is_refusable)) return;
-  port_.statistics.AddSlotUsage(has_keys ? request.slot : condition.slot, request.arguments, weight,
-                                runtime_.ReadPreciseTime() - start_time, reply_bytes);
+  const SlotId slot = has_keys ? request.slot : condition.slot;
+  const Duration execution_time = runtime_.ReadPreciseTime() - start_time;
+  const size_t request_bytes =
+      port_.statistics.AddSlotUsage(slot, request.arguments, weight, execution_time, reply_bytes);
+  if (port_.context.copy != nullptr) {
+    // A write crosses the link once for each copy.
+    const size_t transfer_count = condition.kind == ReplyCondition::kWrite ? kCopiesPerShard : 1;
+    const bool may_block = request.command->HasFlag(CommandFlag::kBlocking);
+    port_.context.copy->slot_loads.AddRequest(
+        {.slot = slot,
+         .weight = weight,
+         .link_bytes = request_bytes * transfer_count + reply_bytes,
+         .execution_time = may_block ? Duration{} : execution_time,
+         .has_suspended = runtime_.Now() > start_time});
+  }
   if (has_keys) port_.statistics.AddKeys(request, weight, runtime_.Now());
 }
 

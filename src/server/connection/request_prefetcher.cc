@@ -73,7 +73,9 @@ bool BatchLoader::StartNextLoads(const RequestList& requests) {
   for (; lookup_index < lookups.size() && pending_count_ < kMaxConcurrentValueLoads;
        ++lookup_index) {
     const KeyLookup& lookup = lookups[lookup_index];
-    if (lookup.reads_value && store_->StartValueLoad(lookup, *this, /*tag=*/0)) ++pending_count_;
+    if (lookup.reads_value && store_->StartValueLoad(lookup, *this, /*tag=*/0)) {
+      BeginLoad(lookup.slot);
+    }
   }
   if (lookup_index < lookups.size()) next_lookup_index_ = lookup_index;
   for (size_t index = 0; index < member_request_count; ++index) {
@@ -81,7 +83,7 @@ bool BatchLoader::StartNextLoads(const RequestList& requests) {
     const MemberAccess access = request.command->member_access;
     if (access.argument_index != 0 &&
         IsMemberLoadable(*store_, request.slot, request.keys.front(), request.arguments, access)) {
-      ++pending_count_;
+      BeginLoad(request.slot);
       scope_.Spawn(LoadMember(request));
     }
   }
@@ -101,6 +103,11 @@ Task<> BatchLoader::LoadMember(Request request) {
   co_await PrefetchMember(*store_, request.slot, request.keys.front(), request.arguments,
                           request.command->member_access);
   FinishLoad();
+}
+
+void BatchLoader::BeginLoad(SlotId slot) {
+  ++pending_count_;
+  if (counts_.slot_loads != nullptr) counts_.slot_loads->AddDiskRead(slot);
 }
 
 void BatchLoader::FinishLoad() {

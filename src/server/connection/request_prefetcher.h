@@ -8,6 +8,7 @@
 
 #include "runtime/async/task_scope.h"
 #include "server/connection/request_batch.h"
+#include "server/execution/slot_load_meter.h"
 #include "storage/keys/value_load_listener.h"
 #include "storage/range/range_index.h"
 
@@ -45,6 +46,7 @@ class RequestPrefetcher {
 struct LoadCounts {
   uint64_t started_count = 0;
   uint64_t finished_count = 0;
+  SlotLoadMeter* slot_loads = nullptr;  // Counts each read, unless it is null.
 };
 
 // Reads the uncached values and members of one connection's batch.
@@ -70,6 +72,7 @@ class BatchLoader : private ValueLoadListener {
  private:
   void HandleLoadedValue(uint64_t /*tag*/) final { FinishLoad(); }
   Task<> LoadMember(Request request);
+  void BeginLoad(SlotId slot);
   void FinishLoad();
 
   Store* const store_;

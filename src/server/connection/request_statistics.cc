@@ -95,12 +95,14 @@ void RequestStatistics::AddKeys(const Request& request, uint32_t weight, Monoton
                    request.keys[GenerateRandom() % request.keys.size()]);
 }
 
-void RequestStatistics::AddSlotUsage(SlotId slot, Arguments arguments, uint32_t weight,
-                                     Duration execution_time, size_t reply_bytes) {
+size_t RequestStatistics::AddSlotUsage(SlotId slot, Arguments arguments, uint32_t weight,
+                                       Duration execution_time, size_t reply_bytes) {
   SlotStatistics& statistics = slots_[slot.value];
   statistics.execution_time += execution_time * weight;
-  statistics.input_bytes += EstimateEncodedSize(arguments) * weight;
+  const size_t request_bytes = EstimateEncodedSize(arguments);
+  statistics.input_bytes += request_bytes * weight;
   statistics.output_bytes += reply_bytes * weight;
+  return request_bytes;
 }
 
 std::vector<CommandStatistics> RequestStatistics::ListCommands() const {

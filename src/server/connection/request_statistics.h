@@ -85,8 +85,9 @@ class RequestStatistics {
   // These three take sampled requests.
   void AddLatency(const LatencySample& sample, MonotonicTime reply_time);
   void AddKeys(const Request& request, uint32_t weight, MonotonicTime now);
-  void AddSlotUsage(SlotId slot, Arguments arguments, uint32_t weight, Duration execution_time,
-                    size_t reply_bytes);
+  // Returns the estimated size of the request.
+  size_t AddSlotUsage(SlotId slot, Arguments arguments, uint32_t weight, Duration execution_time,
+                      size_t reply_bytes);
 
   // A fixed sequence, so that sampling does not change the runs of the simulator.
   uint32_t GenerateRandom() {

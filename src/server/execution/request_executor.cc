@@ -211,7 +211,6 @@ Result<ReplyCondition> RequestExecutor::CommitTransaction(ClientState& client,
     return ReplyCondition{};
   }
   client.routing.replica_read = ReplicaRead::kBeforeReadIndex;
-  if (outcome.has_writes) ++copy_->slot_write_counts[slot.value];
   const ReplyCondition condition =
       CreateCondition(slot, outcome, clock_round, transaction.has_effects());
   if (transaction.has_effects()) [[unlikely]] {

@@ -3,10 +3,11 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
+#include <optional>
 
 #include "cluster/election/replicator.h"
 #include "cluster/migration/migrator.h"
+#include "server/execution/slot_load_meter.h"
 #include "storage/store/key_name_cache.h"
 
 namespace pinkv {
@@ -25,9 +26,9 @@ struct ServedCopy {
   uint64_t started_write_count = 0;
   uint64_t finished_write_count = 0;
   Status connection_refusal{};  // The latest one, until MonitorWrites takes it.
-  // Write transactions by slot, modulo 2^32.
-  std::vector<uint32_t> slot_write_counts = std::vector<uint32_t>(kSlotCount);
-  std::unique_ptr<KeyNameCache> key_names{};  // Null until the first scan.
+  SlotLoadMeter slot_loads{};
+  std::optional<ShardSaturation> saturation{};  // Set by MonitorSaturation.
+  std::unique_ptr<KeyNameCache> key_names{};    // Null until the first scan.
 };
 
 }  // namespace pinkv

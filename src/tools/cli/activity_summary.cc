@@ -110,7 +110,7 @@ class Summarizer {
     Load node_load;
     for (const CopyActivity& copy : current.copies) {
       ShardLoad& shard = shards_[copy.shard];
-      if (copy.is_primary) shard = {shard.load, current.name, is_measured};
+      if (copy.is_primary) shard = {shard.load, current.name, is_measured, copy.saturation};
       hot_slots_.AddSpots(copy.shard, copy.hot_spots.slots);
       hot_keys_.AddSpots(copy.shard, copy.hot_spots.keys);
       if (!is_measured) continue;
@@ -134,7 +134,7 @@ class Summarizer {
   Json DescribeShard(ShardId id) {
     const ShardLoad& shard = shards_[id];
     Json row = shard.load.ToJson(shard.is_measured);
-    row.update({{"id", id}, {"primary", shard.primary}});
+    row.update({{"id", id}, {"primary", shard.primary}, {"saturation", shard.saturation}});
     return row;
   }
 
@@ -150,6 +150,7 @@ class Summarizer {
     // These describe the node of the primary, if that has answered.
     std::optional<std::string> primary;
     bool is_measured = false;
+    std::optional<ShardSaturation> saturation{};
   };
 
   Load total_;

@@ -1,3 +1,4 @@
+#include "cluster/placement/initialization.h"
 #include "tools/cli/administration.h"
 #include "tools/cli/quantities.h"
 #include "tools/cli/subcommands.h"
@@ -15,6 +16,8 @@ struct AdminArguments {
   std::string old_node_name;
   std::string node_name;
   std::string operation_id;
+  std::optional<uint32_t> shard_count;
+  std::vector<std::string> drained_nodes;
   bool is_dry_run = false;
   bool is_disk_lost = false;
   bool waits = false;
@@ -128,9 +131,9 @@ void DefinePlacementCommands(CommandRegistry& registry, AdminArguments& argument
   AddShardOption(remove, "ID", arguments.shard, "Shard to remove")->required();
 
   CLI::App& rebalance = registry.AddAdminCommand(
-      "rebalance", "Even out bytes and writes over shards, and copies over nodes",
+      "rebalance", "Even out bytes and load over shards, and copies over nodes",
       [&](ClusterClient& client) {
-        return arguments.is_dry_run ? PrintRebalancePlan(client)
+        return arguments.is_dry_run ? PrintMovePlan(client, {"plan-rebalance"})
                                     : RunOperation(client, {"rebalance"}, arguments.waits);
       });
   rebalance.add_flag("--dry-run", arguments.is_dry_run, "Only print the moves");
@@ -144,6 +147,41 @@ void DefinePlacementCommands(CommandRegistry& registry, AdminArguments& argument
     AddWaitFlag(*command, arguments.waits);
 }
 
+void DefineResizeCommand(CommandRegistry& registry, AdminArguments& arguments) {
+  CLI::App& resize = registry.AddAdminCommand(
+      "resize", "Add or remove shards, and move their share of the data",
+      [&](ClusterClient& client) {
+        std::vector<std::string> command = {arguments.is_dry_run ? "plan-resize" : "resize",
+                                            std::to_string(*arguments.shard_count)};
+        command.insert(command.end(), arguments.drained_nodes.begin(),
+                       arguments.drained_nodes.end());
+        return arguments.is_dry_run ? PrintMovePlan(client, std::move(command))
+                                    : RunOperation(client, std::move(command), arguments.waits);
+      });
+  AddCountOption(resize, "--shards", arguments.shard_count, 1, kMaxShardCount,
+                 "Number of shards afterwards")
+      ->required();
+  resize.add_option("--drain", arguments.drained_nodes, "Nodes to empty and retire as well")
+      ->type_name("NAME[,NAME]")
+      ->delimiter(',');
+  resize.add_flag("--dry-run", arguments.is_dry_run, "Only print the moves");
+  AddWaitFlag(resize, arguments.waits);
+}
+
+void DefineBalancerCommands(CommandRegistry& registry) {
+  CLI::App& balancer =
+      *registry.application()
+           .add_subcommand("balancer", "Control the automatic relief of hot shards")
+           ->require_subcommand(1);
+  registry.AddAdminCommand(
+      "pause", "Move no slots for load, and cancel the reliefs that are running",
+      [](ClusterClient& client) { return RunBalancerCommand(client, /*pauses=*/true); }, &balancer);
+  registry.AddAdminCommand(
+      "resume", "Move slots off saturated shards again",
+      [](ClusterClient& client) { return RunBalancerCommand(client, /*pauses=*/false); },
+      &balancer);
+}
+
 }  // namespace
 
 void DefineAdminSubcommands(CommandRegistry& registry) {
@@ -152,6 +190,8 @@ void DefineAdminSubcommands(CommandRegistry& registry) {
   DefineTopCommand(registry);
   DefineOperationCommands(registry, arguments);
   DefinePlacementCommands(registry, arguments);
+  DefineResizeCommand(registry, arguments);
+  DefineBalancerCommands(registry);
 }
 
 }  // namespace pinkv

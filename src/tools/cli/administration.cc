@@ -211,11 +211,13 @@ Task<Status> RunDrain(ClusterClient& client, std::string node, bool is_disk_lost
   co_return co_await RunOperation(client, {"drain-node", node}, waits);
 }
 
-Task<Status> PrintRebalancePlan(ClusterClient& client) {
+Task<Status> PrintMovePlan(ClusterClient& client, std::vector<std::string> command) {
   CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await client.Call({"plan-rebalance"}, kCommandTimeout));
+                      co_await client.Call(std::move(command), kCommandTimeout));
   CO_ASSIGN_OR_RETURN(const auto plan,
                       DecodeRecord<OperationRecord>(GetRecordKey(OperationRecord{}), reply));
+  if (!plan.added_shards.empty())
+    PrintText(stdout, "add shards {}\n", fmt::join(plan.added_shards, ", "));
   for (const SlotMove& move : plan.slot_moves) {
     PrintText(stdout, "slots {} from shard {} to shard {}: {}\n", move.slots.ToString(),
               move.source, move.target, FormatSize(move.bytes));
@@ -224,8 +226,19 @@ Task<Status> PrintRebalancePlan(ClusterClient& client) {
     PrintText(stdout, "copy of shard {} from {} to {}: {}\n", move.shard, move.source_node,
               move.target_node, FormatSize(move.bytes));
   }
-  PrintText(stdout, "A rebalance would make {} moves of {} in total.\n",
+  if (!plan.removed_shards.empty())
+    PrintText(stdout, "remove shards {}\n", fmt::join(plan.removed_shards, ", "));
+  if (!plan.drained_nodes.empty())
+    PrintText(stdout, "drain nodes {}\n", fmt::join(plan.drained_nodes, ", "));
+  PrintText(stdout, "A {} would make {} moves of {} in total.\n", GetName(plan.type),
             plan.slot_moves.size() + plan.copy_moves.size(), FormatSize(plan.bytes_total));
+  co_return {};
+}
+
+Task<Status> RunBalancerCommand(ClusterClient& client, bool pauses) {
+  CO_RETURN_IF_ERROR(MarkUnknownOutcome(
+      co_await client.Call({"balancer", pauses ? "pause" : "resume"}, kCommandTimeout)));
+  PrintText(stdout, "The balancer is {}.\n", pauses ? "paused" : "running");
   co_return {};
 }
 

@@ -18,7 +18,9 @@ Task<Status> RunOperation(ClusterClient& client, std::vector<std::string> comman
 
 // With `is_disk_lost`, first declares that, and succeeds even if no node can take the copies.
 Task<Status> RunDrain(ClusterClient& client, std::string node, bool is_disk_lost, bool waits);
-Task<Status> PrintRebalancePlan(ClusterClient& client);
+// `command` is PLAN-REBALANCE or PLAN-RESIZE.
+Task<Status> PrintMovePlan(ClusterClient& client, std::vector<std::string> command);
+Task<Status> RunBalancerCommand(ClusterClient& client, bool pauses);
 Task<Status> RunCancellation(ClusterClient& client, std::string operation_id);
 // An empty `source_node` means any. With `waits`, returns when the shard serves again.
 Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,

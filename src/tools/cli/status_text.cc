@@ -90,6 +90,10 @@ std::string FormatActivity(const Json& status) {
     const std::string detail = status.value(key, "");
     if (!detail.empty()) warnings += fmt::format("Warning: {}.\n", detail);
   }
+  warnings += FormatSaturatedShards(status.at("shards"));
+  if (status.value("balancer_paused", false)) {
+    warnings += "The balancer is paused, so no slots move for load.\n";
+  }
   return fmt::format("{}{} operations in progress{}. Leases pin {}.{}\n", warnings, active_count,
                      time_left ? ", about " + FormatDuration(*time_left) + " left" : "",
                      FormatSize(lease_bytes), FormatOlderFormats(status));
@@ -122,6 +126,7 @@ std::string FormatNodeState(const Json& node) {
   if (node.at("retired")) state += ",retired";
   if (node.at("up") && node.value("disk_low", false))
     state += node.value("disk_full", false) ? ",disk-full" : ",disk-low";
+  if (node.at("up") && node.value("memory_low", false)) state += ",memory-low";
   return state;
 }
 
@@ -236,6 +241,36 @@ std::string FormatClusterStatus(const Json& status, bool lists_all) {
          FormatOperations(status.at("operations"), status.value("time", UnixMillis{0}), lists_all);
 }
 
+std::string FormatSaturatedShards(const Json& shards) {
+  constexpr size_t kMaxLineCount = 3;
+  std::vector<const Json*> saturated;
+  for (const Json& shard : shards) {
+    if (!shard.value("saturation", Json()).is_null()) saturated.push_back(&shard);
+  }
+  // A hot slot needs a change of the application, so it is listed first.
+  std::ranges::sort(saturated, {}, [](const Json* shard) {
+    return std::pair(shard->at("saturation").at("hot_slot").is_null(),
+                     shard->at("id").get<uint32_t>());
+  });
+  std::string text;
+  for (size_t index = 0; index < std::min(saturated.size(), kMaxLineCount); ++index) {
+    const Json& saturation = saturated[index]->at("saturation");
+    text += fmt::format("Shard {} is saturated: {}.", GetText(*saturated[index], "id"),
+                        GetText(saturation, "cause"));
+    if (!saturation.at("hot_slot").is_null()) {
+      const std::string key = GetText(saturation, "hot_key");
+      text += fmt::format(" Most of its load is on slot {}, which cannot be split{}.",
+                          GetText(saturation, "hot_slot"),
+                          key.empty() ? "" : fmt::format("; its hottest key is \"{}\"", key));
+    }
+    text += '\n';
+  }
+  if (saturated.size() > kMaxLineCount) {
+    text += fmt::format("{} more shards are saturated.\n", saturated.size() - kMaxLineCount);
+  }
+  return text;
+}
+
 std::string DescribeOperation(const Json& operation) {
   const std::string shard = GetText(operation, "shard");
   const std::string source = GetText(operation, "source_node");
@@ -244,6 +279,11 @@ std::string DescribeOperation(const Json& operation) {
     return fmt::format("slots {} to shard {}", FormatSlots(operation.at("slots")), shard);
   }
   if (operation.at("type") == "rebalance") return "cluster";
+  if (operation.at("type") == "resize") {
+    const size_t removed_count = operation.at("removed_shards").size();
+    return removed_count > 0 ? fmt::format("remove {} shards", removed_count)
+                             : fmt::format("add {} shards", operation.at("added_shards").size());
+  }
   if (operation.at("type") == "drain-node") return GetText(operation, "source_node");
   if (target.empty()) return operation.at("shard").is_null() ? "new shard" : "shard " + shard;
   if (operation.at("shard").is_null()) return fmt::format("{} to {}", source, target);

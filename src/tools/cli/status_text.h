@@ -13,4 +13,7 @@ std::string FormatClusterStatus(const Json& status, bool lists_all);
 // For example "slots 0-99 to shard 2".
 std::string DescribeOperation(const Json& operation);
 
+// Lines that name the elements of `shards` with a "saturation", and their hot slots and keys.
+std::string FormatSaturatedShards(const Json& shards);
+
 }  // namespace pinkv

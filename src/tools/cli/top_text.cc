@@ -76,7 +76,7 @@ std::string FormatTotals(const Json& summary) {
                         slowest->at("primary").get<std::string>(),
                         FormatLatency(slowest->at("p99_ms")));
   }
-  return text;
+  return text + FormatSaturatedShards(shards);
 }
 
 // In both tables, what has not answered comes first.

@@ -11,7 +11,7 @@ namespace {
 struct OperationEffects {
   bool has_reached_goal = false;
   SlotSet routed_slots;
-  std::set<size_t> placed_move_indexes;
+  std::set<std::pair<ShardId, std::string>> placed_copies;
   std::optional<OperationState> final_state;
 };
 
@@ -33,11 +33,14 @@ bool IsNodeInUse(const ClusterView& view, const std::string& node) {
 
 bool HaveAllMovesRun(const ClusterView& view, const OperationRecord& operation,
                      OperationEffects& effects) {
-  for (size_t index = 0; index < operation.copy_moves.size(); ++index) {
-    const CopyMove& move = operation.copy_moves[index];
+  const auto was_placed = [&](const CopyMove& move) {
+    return effects.placed_copies.contains({move.shard, move.target_node});
+  };
+  for (const CopyMove& move : operation.copy_moves) {
     if (view.IsShardRemoved(move.shard) ||
-        view.placements.at(move.shard).record.HasNode(move.target_node)) {
-      effects.placed_move_indexes.insert(index);
+        (view.placements.contains(move.shard) &&
+         view.placements.at(move.shard).record.HasNode(move.target_node))) {
+      effects.placed_copies.emplace(move.shard, move.target_node);
     }
   }
   const auto has_succeeded = [&](const SlotMove& move) {
@@ -46,8 +49,21 @@ bool HaveAllMovesRun(const ClusterView& view, const OperationRecord& operation,
     if (migration == view.operations.end()) return move.migration != OperationId{};
     return migration->second.record.state == OperationState::kSucceeded;
   };
-  return effects.placed_move_indexes.size() == operation.copy_moves.size() &&
+  return std::ranges::all_of(operation.copy_moves, was_placed) &&
          std::ranges::all_of(operation.slot_moves, has_succeeded);
+}
+
+bool IsResizeGoalReached(const ClusterView& view, const OperationRecord& resize) {
+  const auto was_activated = [&](ShardId id) {
+    return view.IsShardRemoved(id) ||
+           (view.shards.contains(id) && view.shards.at(id).record.epoch != Epoch{});
+  };
+  return std::ranges::all_of(resize.added_shards, was_activated) &&
+         std::ranges::none_of(resize.removed_shards,
+                              [&](ShardId id) { return view.shards.contains(id); }) &&
+         std::ranges::none_of(resize.drained_nodes,
+                              [&](const std::string& node) { return IsNodeInUse(view, node); }) &&
+         GetClaimedSlots(view) == SlotSet::All();
 }
 
 bool IsGoalReached(const ClusterView& view, const OperationRecord& operation,
@@ -76,7 +92,10 @@ bool IsGoalReached(const ClusterView& view, const OperationRecord& operation,
     case OperationType::kRemoveShard:
       return !view.shards.contains(operation.shard) && GetClaimedSlots(view) == SlotSet::All();
     case OperationType::kRebalance:
+    case OperationType::kRelieveShard:
       return HaveAllMovesRun(view, operation, effects);
+    case OperationType::kResize:
+      return HaveAllMovesRun(view, operation, effects) && IsResizeGoalReached(view, operation);
   }
   std::unreachable();
 }
@@ -91,7 +110,10 @@ Status CheckOperation(const ClusterView& view, const OperationRecord& operation,
     if (effects.final_state != operation.state) return make_error("left its final state");
     return {};
   }
-  if (!effects.has_reached_goal) effects.has_reached_goal = IsGoalReached(view, operation, effects);
+  // A plan can grow after all its moves have run, so only its final form counts.
+  if (!effects.has_reached_goal || !operation.slot_moves.empty() || !operation.copy_moves.empty()) {
+    effects.has_reached_goal = IsGoalReached(view, operation, effects);
+  }
   if (operation.IsFinished()) effects.final_state = operation.state;
   if (operation.state == OperationState::kSucceeded && !effects.has_reached_goal) {
     return make_error("succeeded without reaching its goal");

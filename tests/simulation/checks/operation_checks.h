@@ -14,7 +14,10 @@ namespace pinkv {
 //   - failover: the primary is on the requested node;
 //   - add-shard: the shard has three voters;
 //   - remove-shard: the shard is gone, and other shards claim all slots;
-//   - rebalance: each migration has succeeded, and each copy has been placed on its target.
+//   - rebalance and relieve-shard: each migration of the final plan has succeeded, and each of its
+//     copies has been placed on its target;
+//   - resize: the same, the added shards have had a primary, and the removed shards and the copies
+//     of the drained nodes are gone.
 Status CheckOperations(std::span<const MetadataEntry> history);
 
 }  // namespace pinkv

@@ -461,6 +461,18 @@ TEST(ArchiveScenario, RemovedShardIsArchivedFirst) {
   scenario.ExpectEveryIncrementRestorable();
 }
 
+TEST(ArchiveScenario, ResizesKeepTheArchiveRestorable) {
+  ArchiveScenario scenario("resize");
+  for (const size_t shard_count : {5, 1, 3}) {
+    scenario.RunAdminCommand({"resize", std::to_string(shard_count)});
+    scenario.WaitUntilSettled();
+    EXPECT_EQ(scenario.GetView().shards.size(), shard_count);
+    scenario.Increment();
+    scenario.WriteBulkData(16);
+  }
+  scenario.ExpectEveryIncrementRestorable();
+}
+
 TEST(ArchiveScenario, RetentionKeepsWhatItPromisesAndBoundsTheRest) {
   ArchiveScenario scenario("retention", {},
                            {.log_retention = 20s, .retention = 40s, .snapshot_interval = 5s});

@@ -162,8 +162,8 @@ TEST(OperationChecksTest, RejectASuccessWithoutEffect) {
   using enum OperationType;
   Scenario scenario("operations that changed nothing");
   EXPECT_TRUE(CheckOperations(scenario.metadata().history()));
-  for (const OperationType type :
-       {kMigration, kReplaceNode, kFailover, kDrainNode, kAddShard, kRemoveShard, kRebalance}) {
+  for (const OperationType type : {kMigration, kReplaceNode, kFailover, kDrainNode, kAddShard,
+                                   kRemoveShard, kRebalance, kResize, kRelieveShard}) {
     const OperationRecord operation{
         .id = {1},
         .type = type,

@@ -72,7 +72,8 @@ std::vector<std::string> DrawCommand(Traffic& traffic, OperatorAction action) {
     case OperatorAction::kRemoveShard:
       return {"remove-shard", shard};
     case OperatorAction::kRebalance:
-      return {"rebalance"};
+      if (cluster.random().DrawBool(0.5)) return {"rebalance"};
+      return {"resize", std::to_string(cluster.random().DrawBetween(1, kMaxSimulatedShardCount))};
     case OperatorAction::kCancel:
       return {"cancel", std::to_string(DrawOperation(cluster).value)};
     case OperatorAction::kFailover:

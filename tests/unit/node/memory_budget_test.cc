@@ -113,5 +113,20 @@ TEST(CacheShareTest, CopyWithLittleDataLendsItsShare) {
   EXPECT_THAT(FillCaches({kBusyPrimary, kBusyPrimary}, {7 * kMiB}), ElementsAre(38, 402));
 }
 
+TEST(MaxCopyCountTest, FollowsTheMeanIndexSizeAndRisesOnlyWithAMargin) {
+  const uint64_t max_bytes = ComputeMemoryShare(kGiB, 0, 1).index_headroom_bytes;
+  const auto compute_count = [&](double fitting_count, uint32_t previous_count) {
+    const auto bytes = static_cast<uint64_t>(static_cast<double>(max_bytes) / fitting_count);
+    return ComputeMaxCopyCount(kGiB, std::vector<uint64_t>(4, bytes), previous_count);
+  };
+  EXPECT_EQ(ComputeMaxCopyCount(kGiB, {}, 0), 0);
+  EXPECT_EQ(compute_count(8.1, 0), 0);
+  EXPECT_EQ(compute_count(5.9, 0), 5);
+  EXPECT_EQ(compute_count(6.1, 5), 5);
+  EXPECT_EQ(compute_count(6.4, 5), 6);
+  EXPECT_EQ(compute_count(5.9, 6), 5);
+  EXPECT_EQ(compute_count(0.5, 5), 1);
+}
+
 }  // namespace
 }  // namespace pinkv

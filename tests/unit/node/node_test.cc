@@ -509,10 +509,9 @@ TEST_F(NodeTest, AShardAdditionNamesTheFullNodeThatCannotCreateItsCopy) {
 }
 
 TEST_F(NodeTest, RebalanceSamplesTheSuccessorOfAPausedPrimary) {
+  machines_["n1"]->Pause();
   SpawnedTask<Result<std::string>> call(client_,
                                         CallAdminCommand(client_, {"n4", 7000}, {"rebalance"}, 5s));
-  simulation_.RunFor(500ms);
-  machines_["n1"]->Pause();
   ASSERT_TRUE(simulation_.RunUntil([&] { return call.is_finished(); }, 60s));
   EXPECT_THAT(call.TakeResult().value_or("refused"), HasSubstr("rebalance"));
 }

@@ -122,9 +122,18 @@ class Driver:
 
     def _scan_data(self, *flags: str) -> Results:
         with ExitStack() as resources:
+            # The shards whose generators end last would count as hot.
+            if self._barrier.is_first_host:
+                self._run_balancer_command("pause")
+                resources.callback(self._run_balancer_command, "resume")
             self._generators.start_processes(resources, *_SCAN_FLAGS, *flags)
             reports = self._gather_reports()
         return self._check_answers(reports)
+
+    def _run_balancer_command(self, action: str) -> None:
+        """Version 0.4 has no balancer, and fails the command."""
+        arguments = ("balancer", action, "--seed", self._fleet.cluster.seeds)
+        self._fleet.build.run_pinkv(*arguments, check=False)
 
     def _gather_measurements(self, monitor: Monitor) -> Measurements:
         """Returns the samples of all hosts, on the first host."""

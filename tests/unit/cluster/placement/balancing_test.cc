@@ -4,12 +4,17 @@
 
 #include <random>
 
+#include "cluster/placement/copy_balance.h"
 #include "cluster/placement/copy_moves.h"
+#include "cluster/placement/hot_shard_relief.h"
 #include "cluster/placement/metadata_rebuild.h"
 #include "cluster/placement/node_selection.h"
 #include "cluster/placement/primary_spread.h"
+#include "cluster/placement/reconciler.h"
 #include "cluster/placement/resharding.h"
+#include "cluster/placement/resize.h"
 #include "cluster/placement/slot_balance.h"
+#include "cluster/placement/slot_moves.h"
 
 namespace pinkv {
 namespace {
@@ -104,6 +109,13 @@ class BalancingTest : public testing::Test {
     return loads;
   }
 
+  ShardLoads GroupByOwner(const std::vector<SlotLoad>& loads) const {
+    ShardLoads shard_loads;
+    for (const auto& [id, shard] : view_.shards) shard_loads.try_emplace(id);
+    for (const SlotLoad& load : loads) shard_loads[*view_.FindSlotOwner(load.slot)].push_back(load);
+    return shard_loads;
+  }
+
   ClusterView view_;
   uint64_t generation_ = 0;
 };
@@ -118,7 +130,7 @@ TEST_F(BalancingTest, RepairsOnManyNodesWithinTheLimitPerNode) {
   EXPECT_EQ(CountCopies().size(), 980);
 }
 
-TEST_F(BalancingTest, RepairWaitsForABusyNodeInTheRightZoneAndPrecedesARebalance) {
+TEST_F(BalancingTest, RepairWaitsForABusyNodeInTheRightZoneAndRunsBesideARebalance) {
   CreateCluster(6, 12);
   LoseNode(0);
   view_.nodes["new"].record = {.name = "new", .zone = "1"};
@@ -128,13 +140,13 @@ TEST_F(BalancingTest, RepairWaitsForABusyNodeInTheRightZoneAndPrecedesARebalance
                                   .type = OperationType::kRebalance,
                                   .state = OperationState::kRunning,
                                   .copy_moves = moves};
-  while (CountCopies().contains("n0")) {
-    ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
-    EXPECT_THAT(CountCopies(/*counts_voters=*/false), testing::ElementsAre(Pair("n3", 2)));
-    CompleteMoves();
-  }
   ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
-  EXPECT_EQ(CountCopies()["new"], 2);
+  EXPECT_THAT(CountCopies(/*counts_voters=*/false),
+              testing::ElementsAre(Pair("n3", 2), Pair("new", 2)));
+  for (CompleteMoves(); CountCopies().contains("n0"); CompleteMoves()) {
+    ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
+    EXPECT_EQ(CountCopies(/*counts_voters=*/false)["n3"], 2);
+  }
 }
 
 TEST_F(BalancingTest, NeitherARebootNorAPartitionStartsARepair) {
@@ -198,17 +210,22 @@ TEST_F(BalancingTest, PrimariesOfStableShardsAreSpread) {
 TEST_F(BalancingTest, EmptyingAndRefillingAShardMovesFewSlots) {
   CreateCluster(180, 240);
   const auto loads = GenerateLoads();
-  MoveSlots(BalanceSlots(view_, loads));
-  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+  MoveSlots(BalanceSlots(view_, GroupByOwner(loads)));
+  EXPECT_TRUE(BalanceSlots(view_, GroupByOwner(loads)).empty());
   const auto count_slots = [&] {
     return std::ranges::count(*view_.slot_owners, std::optional(ShardId{7}));
   };
   const size_t slot_count = count_slots();
-  EXPECT_EQ(MoveSlots(BalanceSlots(view_, loads, ShardId{7})), slot_count);
+  view_.operations[{1}].record = {.id = {1},
+                                  .type = OperationType::kRemoveShard,
+                                  .state = OperationState::kRunning,
+                                  .shard = {7}};
+  EXPECT_EQ(MoveSlots(EmptyShards(view_, GroupByOwner(loads), std::array{ShardId{7}})), slot_count);
+  view_.operations.clear();
   EXPECT_EQ(count_slots(), 0);
-  EXPECT_LT(MoveSlots(BalanceSlots(view_, loads)), 2 * slot_count);
+  EXPECT_LT(MoveSlots(BalanceSlots(view_, GroupByOwner(loads))), 2 * slot_count);
   EXPECT_GT(count_slots(), 55);
-  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+  EXPECT_TRUE(BalanceSlots(view_, GroupByOwner(loads)).empty());
 }
 
 TEST_F(BalancingTest, ShardsWithinTheToleranceAreLeftAlone) {
@@ -218,20 +235,123 @@ TEST_F(BalancingTest, ShardsWithinTheToleranceAreLeftAlone) {
     MoveSlots({{.target = {index + 1}, .slots = SlotSet(slots[slots.size() / 2], slots.back())}});
   }
   const auto loads = GenerateLoads();
-  const auto moves = BalanceSlots(view_, loads);
+  const auto moves = BalanceSlots(view_, GroupByOwner(loads));
   EXPECT_LT(moves.size(), 40);
   EXPECT_LT(MoveSlots(moves), 1100);
-  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+  EXPECT_TRUE(BalanceSlots(view_, GroupByOwner(loads)).empty());
 }
 
 TEST_F(BalancingTest, AHotSlotStaysAndGetsItsShardForItself) {
   CreateCluster(6, 8);
   auto loads = GenerateLoads();
-  loads[5].write_count = 2'000'000;
-  MoveSlots(BalanceSlots(view_, loads));
+  loads[5].load = 2'000'000;
+  MoveSlots(BalanceSlots(view_, GroupByOwner(loads)));
   EXPECT_EQ(view_.FindSlotOwner({5}), ShardId{0});
   EXPECT_EQ(std::ranges::count(*view_.slot_owners, std::optional(ShardId{0})), 1);
-  EXPECT_TRUE(BalanceSlots(view_, loads).empty());
+  EXPECT_TRUE(BalanceSlots(view_, GroupByOwner(loads)).empty());
+}
+
+TEST_F(BalancingTest, RepairAvoidsNodesWithoutMemoryAndWaitsIfAllLackIt) {
+  CreateCluster(6, 8);
+  for (auto& [name, node] : view_.nodes) node.record.max_copy_count = 4;
+  LoseNode(0);
+  EXPECT_FALSE(PlanCopyMoves(view_));
+  view_.nodes.at("n3").record.max_copy_count = 5;
+  view_.nodes["new"].record = {.name = "new", .zone = "1"};
+  for (; const auto step = PlanCopyMoves(view_); CompleteMoves())
+    ApplyWrites(step->transaction.writes);
+  std::map<std::string, size_t> counts;
+  for (const auto& [id, placement] : view_.placements) {
+    for (const std::string& node : placement.record.nodes) ++counts[node];
+  }
+  EXPECT_THAT(counts, testing::IsSupersetOf({Pair("n3", 5), Pair("new", 3)}));
+}
+
+TEST_F(BalancingTest, AThousandNodesGrowByAThirdWithTheLeastBytesAndAllNewShardsAtOnce) {
+  CreateCluster(750, 1000);
+  AddNodes(249);
+  view_.cluster.emplace();
+  const ShardLoads loads = GroupByOwner(GenerateLoads());
+  OperationRecord resize{.id = {1}, .type = OperationType::kResize};
+  ASSERT_TRUE(SetResizeTarget(view_, loads, 1332, resize));
+  resize = AddFirstPlan(view_, loads, resize).value();
+  EXPECT_LT(resize.bytes_total, SumBytes(GenerateLoads()) * 332 / 1332 * 11 / 10);
+  EXPECT_THAT(resize.copy_moves, testing::IsEmpty());
+  EXPECT_LT(EncodeRecord(resize).size(), 256 * kKiB);
+  resize.state = OperationState::kRunning;
+  view_.operations[resize.id].record = resize;
+  view_.operation_counter.record.last_id = resize.id;
+  const PlanInputs inputs{.view = view_};
+  while (const auto step = PlanResharding(inputs, view_.operations.at(resize.id))) {
+    ASSERT_LE(step->transaction.conditions.size(), MetadataTransaction::kMaxOperations);
+    ApplyWrites(step->transaction.writes);
+  }
+  CompleteMoves();
+  EXPECT_THAT(CountCopies(), AllOf(testing::SizeIs(999), Each(Pair(testing::_, 4))));
+  while (const auto step = PlanMigrations(inputs)) {
+    ASSERT_LE(step->transaction.conditions.size(), MetadataTransaction::kMaxOperations);
+    ApplyWrites(step->transaction.writes);
+  }
+  std::set<ShardId> targets;
+  for (const auto& [id, operation] : view_.operations) {
+    if (id != resize.id) EXPECT_TRUE(targets.insert(operation.record.shard).second);
+  }
+  EXPECT_THAT(targets, testing::IsSupersetOf(resize.added_shards));
+}
+
+TEST_F(BalancingTest, ShrinkRemovesTheNewestShardsUnlessOthersAreSmallerOrOnLeavingNodes) {
+  CreateCluster(9, 12);
+  view_.cluster.emplace();
+  ShardLoads loads = GroupByOwner(GenerateLoads());
+  const auto select_shards = [&](std::vector<std::string> drained_nodes) {
+    OperationRecord resize{.type = OperationType::kResize,
+                           .drained_nodes = std::move(drained_nodes)};
+    EXPECT_TRUE(SetResizeTarget(view_, loads, 10, resize));
+    return resize.removed_shards;
+  };
+  EXPECT_THAT(select_shards({}), testing::ElementsAre(ShardId{10}, ShardId{11}));
+  for (const ShardId id : select_shards({"n0"})) {
+    EXPECT_TRUE(view_.placements.at(id).record.HasNode("n0"));
+  }
+  for (SlotLoad& slot : loads.at({3})) slot.bytes /= 2;
+  EXPECT_THAT(select_shards({}), testing::Contains(ShardId{3}));
+}
+
+TEST_F(BalancingTest, ReliefTakesTheMostLoadPerByteWithinItsBudget) {
+  CreateCluster(6, 8);
+  auto slots = GenerateLoads();
+  for (size_t slot = 1000; slot < 1200; ++slot) slots[slot].load *= 200;
+  const ShardLoads loads = GroupByOwner(slots);
+  const std::vector<ShardId> receivers = {{1}, {2}, {3}, {4}, {5}, {6}, {7}};
+  const auto moves = ShedLoad(loads, {0}, receivers, UINT64_MAX).value();
+  uint64_t bytes = 0;
+  for (const SlotMove& move : moves) {
+    bytes += move.bytes;
+    EXPECT_LE(move.slots.ranges().size(), 16);
+  }
+  EXPECT_LT(bytes, SumBytes(loads.at({0})) / 10);
+  MoveSlots(moves);
+  for (const auto& [id, shard_slots] : GroupByOwner(slots)) {
+    EXPECT_LT(SumLoads(shard_slots), SumLoads(loads.at({0})) * 27 / 100) << id.value;
+  }
+  uint64_t limited_bytes = 0;
+  const auto limited_moves = ShedLoad(loads, {0}, receivers, bytes / 2).value();
+  for (const SlotMove& move : limited_moves) limited_bytes += move.bytes;
+  EXPECT_THAT(limited_bytes, AllOf(Ge(bytes / 4), Le(bytes / 2)));
+  EXPECT_THAT(ShedLoad(loads, {0}, receivers, 0).error().message, HasSubstr("budget"));
+  EXPECT_THAT(ShedLoad(loads, {1}, std::span(receivers).subspan(1), UINT64_MAX).error().message,
+              HasSubstr("at most half its load"));
+}
+
+TEST_F(BalancingTest, ReliefSeparatesTwoHotSlots) {
+  CreateCluster(6, 8);
+  auto slots = GenerateLoads();
+  slots[5].load = 5'000'000;
+  slots[900].load = 4'000'000;
+  MoveSlots(
+      ShedLoad(GroupByOwner(slots), {0}, std::array{ShardId{1}, ShardId{2}}, UINT64_MAX).value());
+  EXPECT_EQ(view_.FindSlotOwner({5}), ShardId{0});
+  EXPECT_NE(view_.FindSlotOwner({900}), ShardId{0});
 }
 
 TEST_F(BalancingTest, RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVoter) {
@@ -272,7 +392,7 @@ TEST_F(BalancingTest, RebalanceRunsMovesThatDependOnEachOther) {
                                   .state = OperationState::kRunning,
                                   .copy_moves = {{{0}, "n1", "n3"}, {{0}, "n0", "n5"}}};
   for (int index = 0; index < 2; ++index) {
-    ASSERT_FALSE(PlanSlotMoves({.view = view_}, view_.operations.at({1})));
+    ASSERT_FALSE(PlanResharding({.view = view_}, view_.operations.at({1})));
     ApplyWrites(PlanCopyMoves(view_).value().transaction.writes);
     CompleteMoves();
   }

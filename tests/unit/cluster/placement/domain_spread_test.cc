@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "cluster/placement/copy_balance.h"
 #include "cluster/placement/copy_moves.h"
 
 namespace pinkv {
@@ -88,8 +89,8 @@ TEST_F(DomainSpreadTest, DoesNotFillALowDisk) {
 TEST_F(DomainSpreadTest, PlannedMoveOntoAUsedHostCannotStart) {
   CreateCluster(/*node_count=*/6, /*nodes_per_host=*/2, /*shard_count=*/1);
   view_.placements.at({0}).record.nodes = {"n000", "n002", "n004"};
-  EXPECT_EQ(FindImpossibleMove(view_, {{{0}, "n000", "n001"}}), nullptr);
-  EXPECT_NE(FindImpossibleMove(view_, {{{0}, "n000", "n003"}}), nullptr);
+  EXPECT_TRUE(AreCopyMovesPossible(view_, {.copy_moves = {{{0}, "n000", "n001"}}}));
+  EXPECT_FALSE(AreCopyMovesPossible(view_, {.copy_moves = {{{0}, "n000", "n003"}}}));
 }
 
 TEST_F(DomainSpreadTest, SpreadsOverZonesWithTheFewestMovesAtProductionScale) {

@@ -70,12 +70,25 @@ TEST(NodeSelectionTest, RepairsOfALostNodeGoToDifferentNodesDespiteASpare) {
     view.placements[placement.id].record = std::move(placement);
   }
   view.nodes["spare"].record = {.name = "spare", .zone = "z0"};
+  const auto expect_separate_targets = [&] {
+    const std::string description = PlanCopyMoves(view).value().description;
+    for (const char* target : {"spare", "n6", "n9", "n12"}) {
+      EXPECT_THAT(description, testing::HasSubstr(fmt::format("from n0 to {}", target)));
+    }
+  };
   view.nodes["n0"].record.is_down = view.nodes["n0"].record.is_lost = true;
   view.nodes["n3"].record.is_overloaded = true;
-  const std::string description = PlanCopyMoves(view).value().description;
-  for (const char* target : {"spare", "n6", "n9", "n12"}) {
-    EXPECT_THAT(description, testing::HasSubstr(fmt::format("from n0 to {}", target)));
-  }
+  expect_separate_targets();
+  // The same for the drain of a dead node that is not marked yet, and for overloaded targets.
+  view.nodes["n0"].record = {.name = "n0", .zone = "z0", .is_retired = true};
+  view.nodes.erase("n3");
+  for (const char* node : {"n6", "n9", "n12"}) view.nodes[node].record.is_overloaded = true;
+  view.operations[{1}].record = {.id = {1},
+                                 .type = OperationType::kDrainNode,
+                                 .state = OperationState::kRunning,
+                                 .source_node = "n0",
+                                 .excluded_nodes = {"n0"}};
+  expect_separate_targets();
 }
 
 TEST(NodeSelectionTest, IsEvenAcrossZonesAtProductionScale) {

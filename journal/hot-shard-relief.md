@@ -1,0 +1,46 @@
+# Relieving a hot shard
+
+## Problem
+
+Bug 329: nothing moved load off a shard, `status` was healthy while its backlog grew, and `rebalance` planned no move for a shard with 41 times the reads of the others,
+because it counted one second of writes.
+
+## Measuring a slot
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| Exact counters for every request | Rejected. The former write counter cost a cache line per request, and time per request needs two clock reads. |
+| The loop's CPU time, divided by the slots' shares | Rejected as a weight. With batching it barely follows the request rate: see [load-balancing.md](load-balancing.md). |
+| **The existing sample of 256 to 512 requests per second, and exact disk reads** | Chosen. A request outside the sample now does less than before, and a disk read adds one hash table update. |
+
+Execution time is wall time, so it needs two guards. A request that has not suspended counts with at most 500 µs, because more is preemption. The time of those that have
+suspended is scaled to what the port's tasks really ran after a yield. Without that, writers that wait for a checkpoint on one shard would look like 40 times the load.
+
+24 s give about five samples per slot of a shard with 2,048. Choosing slots one by one would choose noise, and fragment the routing map. So ranges of a 128th of the shard move as a whole, in
+classes of load per byte that are a factor of 4 apart. A slot with that much load alone is its own range.
+
+## When to move
+
+A threshold on the load would be wrong for every machine but one, so the trigger is a symptom: refusals, the median latency, a full thread or an overloaded node. A busy
+machine causes those too. The guards against that are a least load, and that a receiver must have at most half the source's load: an even load moves nothing however slow it is.
+
+A saturated shard serves only its capacity, so its load understates its demand. In a sale the hot shard serves 10 times the normal mean and the others 7, a ratio of 1.4. Refused requests therefore
+count, but clients repeat them, and a slow machine would then look hot. The factor is capped at 1.6, below the ratio of 2, so a relieved shard always serves 25% more than its receivers.
+
+A hot spot of 15 s must move nothing, and the relief must end within 60 s. That leaves a window of 24 s:
+
+| Test | Catches |
+| --- | --- |
+| Saturated in 20 of 24 s | A hot spot that moves to another shard |
+| Each of 32 slot groups counts with its least share in eight windows of 3 s, and the sum is at least a half | One that moves within the shard. Comparing only the first and the last window would miss one that alternates between two places. |
+| The first and the last 6 s each have 60% of the mean load | One that has ended |
+
+**The third test was missing at first.** In the first run on processes, 13 s of a closed loop were followed by an even load. The node stayed `overloaded` for 18 s more, the mean over 24 s still
+had the surge, and 65% of the shard's slots moved.
+
+The primary writes two fields to its placement, at most every 5 s, and only when they change. The coordinator then measures the hot shards and eight candidates for each, not the cluster.
+
+## How much
+
+The source keeps the mean of itself and its receivers, but at least a quarter. With 240 shards the mean alone would move 90% of the data; a quarter leaves room for a demand of 3.5 times the capacity
+without a second round, which would cost another 24 s. A receiver takes at most 4 GiB, one run of a migration, so a 150 GB shard is relieved in rounds of 32 GiB that each start from a new measurement.
