@@ -118,6 +118,14 @@ getex STRING [ex|px TTL] [exat|pxat TIME] [persist]
 msetex 2 STRING VALUE STRING VALUE [nx|xx] [pxat TIME] [keepttl]
 lcs STRING STRING [len] [idx] [minmatchlen COUNT] [withmatchlen]
 hgetdel HASH fields 2|COUNT NAME NAME
+hexpire|hpexpire HASH TTL [nx|xx] fields 2|2|2|COUNT NAME NAME
+hexpireat|hpexpireat HASH TIME [nx|xx] fields 2 NAME NAME
+hpexpireat HASH 1|99999999999999|9999999999999999|99999999999999999 gt|lt fields 1 NAME
+hpersist|httl|hpttl|hexpiretime|hpexpiretime HASH fields 2|2|2|COUNT NAME NAME
+hgetex HASH [ex|px TTL] [persist] fields 2|2|2|COUNT NAME NAME
+hgetex|hsetex HASH exat|pxat TIME fields 2 NAME NAME
+hsetex HASH [nx|xx] [fnx|fxx] [ex|px TTL] [keepttl] fields 2|2|2|COUNT NAME VALUE NAME VALUE
+hsetex HASH [fnx|fxx] exat|pxat TIME fields 1 NAME VALUE
 hset HASH NAME VALUE|VALUE|LARGEVALUE
 zadd LEXKEY <3 NAME>
 zremrangebyrank ZSET|LEXKEY RANK RANK

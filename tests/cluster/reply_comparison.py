@@ -151,10 +151,10 @@ class ReplyComparison:
             # Valkey routes by a leniently parsed numkeys, which pinkv rejects first.
             assert expected.value.startswith("CROSSSLOT"), context
             assert re.search("numkeys|not an integer", actual.value), context
-        elif name in TIME_TOLERANCES:
-            times = int(actual.value), int(expected.value)
-            assert min(times) > 0, context
-            assert max(times) - min(times) <= TIME_TOLERANCES[name], context
+        elif name.removeprefix("h") in TIME_TOLERANCES:
+            for times in zip(map(int, actual.flatten()), map(int, expected.flatten()), strict=True):
+                tolerance = TIME_TOLERANCES[name.removeprefix("h")] if min(times) > 0 else 0
+                assert max(times) - min(times) <= tolerance, context
         elif name in MEMBER_LOOKUPS:
             self.check_sample(request, actual)
         elif name == "spop":
@@ -191,4 +191,7 @@ class ReplyComparison:
     def check_content(self, key):
         for name, *arguments in [["pexpiretime"], *CONTENT_REQUESTS]:
             self.check_request([name, key, *arguments])
+        if fields := self.reference.execute_command("hkeys", key).value:
+            names = [field.value for field in fields] if isinstance(fields, list) else ["x"]
+            self.check_request(["hpexpiretime", key, "fields", str(len(names)), *names])
         self.check_request(["xinfo", "stream", key, "full", "count", "0"])

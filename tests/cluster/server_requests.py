@@ -64,6 +64,7 @@ DESCRIPTIVE_REQUESTS = parse_requests("""
     cluster info | cluster myid | cluster myshardid | cluster nodes | cluster shards | cluster slots
     client help | cluster help | command help | config help | object help | script help
     slowlog help | acl help | latency help | memory help | xgroup help | xinfo help
+    pubsub help
     latency histogram | cluster slot-stats orderby key-count
 """)
 

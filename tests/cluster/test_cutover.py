@@ -185,22 +185,20 @@ def test_redis_cli_imports_a_shop(cluster, standalone_valkey):
 
 
 @pytest.mark.parametrize("field_count", [3, 25_000])
-def test_hash_with_a_field_ttl_is_named_and_not_copied(cluster, standalone_valkey, field_count):
+def test_field_deadlines_are_copied_in_both_directions(cluster, standalone_valkey, field_count):
     fields = [part for index in range(field_count) for part in (f"token{index}", "user")]
+    request = ("HPEXPIRETIME", "expiring", "FIELDS", 2, "token1", "token2")
     with Connection(standalone_valkey) as source:
         source.execute_command("HSET", "expiring", *fields)
         source.execute_command("HEXPIRE", "expiring", 3600, "FIELDS", 1, "token2")
-        source.execute_command("HSET", "plain", *fields)
-        client = cluster.create_client()
-        client.execute_command("SET", "expiring", "earlier value")
-        result = copy_keys(standalone_valkey, cluster.get_seeds()[0])
-        assert (result.returncode, result.stdout) == (1, "copied 1 keys; 1 failed\n")
-        assert "b'expiring'" in result.stderr
-        assert client.execute_command("GET", "expiring") == b"earlier value"
+        expected = source.execute_command(*request)
+        assert copy_keys(standalone_valkey, cluster.get_seeds()[0]).returncode == 0
+        assert cluster.create_client().execute_command(*request) == expected
 
         source.execute_command("FLUSHALL")
         assert copy_keys(cluster.get_seeds()[0], standalone_valkey).returncode == 0
-        assert source.execute_command("HLEN", "plain") == field_count
+        assert source.execute_command("HLEN", "expiring") == field_count
+        assert source.execute_command(*request) == expected
 
 
 def test_keys_of_another_database_are_reported_until_one_is_selected(cluster, standalone_valkey):

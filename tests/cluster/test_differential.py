@@ -24,6 +24,7 @@ from server_requests import (
     generate_client_filter,
     generate_pattern_request,
 )
+from test_differential_pushes import PUSH_REQUESTS
 
 pytestmark = pytest.mark.conda
 
@@ -214,38 +215,34 @@ def test_client_filters_match_valkey(start_cluster, valkey_address):
         assert apply_client_filter(address, words) == expected, words
 
 
-def test_restore_reads_the_payloads_of_valkey_and_names_unsupported_ones(
-    shared_cluster, valkey_address
-):
+def test_restore_reads_the_payloads_of_valkey(shared_cluster, valkey_address):
     long_text = random.Random(1).randbytes(100).decode("latin-1")
     with (
         closing(WireConnection(shared_cluster.get_seeds()[0], 3)) as pinkv,
         closing(WireConnection(valkey_address, 3)) as valkey,
     ):
         comparison = ReplyComparison(pinkv, valkey)
-        for (name, *arguments), encoding in [
-            (["set", "-70000"], None),
-            (["hset", long_text, "300", "1", long_text], None),
-            (["sadd", long_text, "1"], None),
-            (["zadd", "inf", long_text, "0.1", "5"], None),
-            (["set", "x" * 100 + long_text * 900], None),
-            (["hset", "field", "1", "-5000", "text" * 15, "", "70000000000"], None),
-            (["hset", *(f"sku{index // 2}" for index in range(200))], None),
-            (["sadd", "1", "-9223372036854775808"], None),
-            (["sadd", "a", "-4096", "8000000"], None),
-            (["zadd", "-inf", "a", "1e-320", "5", "1e300", "b", "12", "c"], None),
-            (["rpush", "1", "", "-5000", "text" * 15], None),
-            (["rpush", *(f"job{index}" for index in range(5000)), long_text * 900, "7"], None),
-            (["hsetex", "ex", "100", "fields", "1", "a", "b"], "hash with field TTLs"),
+        for name, *arguments in [
+            ["set", "-70000"],
+            ["hset", long_text, "300", "1", long_text],
+            ["sadd", long_text, "1"],
+            ["zadd", "inf", long_text, "0.1", "5"],
+            ["set", "x" * 100 + long_text * 900],
+            ["hset", "field", "1", "-5000", "text" * 15, "", "70000000000"],
+            ["hset", *(f"sku{index // 2}" for index in range(200))],
+            ["sadd", "1", "-9223372036854775808"],
+            ["sadd", "a", "-4096", "8000000"],
+            ["zadd", "-inf", "a", "1e-320", "5", "1e300", "b", "12", "c"],
+            ["rpush", "1", "", "-5000", "text" * 15],
+            ["rpush", *(f"job{index}" for index in range(5000)), long_text * 900, "7"],
+            ["hsetex", "ex", "100", "fields", "1", "a", "b"],
         ]:
             valkey.execute_command("del", "dumped")
             valkey.execute_command(name, "dumped", *arguments)
             payload = valkey.execute_command("dump", "dumped").value
             reply = pinkv.execute_command("restore", "dumped", "0", payload, "replace")
-            if encoding:
-                assert f"unsupported encoding '{encoding}'" in reply.value
-            else:
-                comparison.check_content("dumped")
+            assert reply.value == "OK"
+            comparison.check_content("dumped")
 
 
 def test_every_command_and_subcommand_is_compared(shared_cluster):
@@ -253,10 +250,11 @@ def test_every_command_and_subcommand_is_compared(shared_cluster):
         names = set(connection.execute_command("command", "list").flatten())
     generator = CommandGenerator(1, 8)
     generated = [generator.generate_request() for _ in range(3 * REQUESTS_PER_PHASE)]
-    requests = [*generated, *EXACT_REQUESTS, *DESCRIPTIVE_REQUESTS, ["restore"]]
+    requests = [*generated, *EXACT_REQUESTS, *DESCRIPTIVE_REQUESTS, ["restore"], *PUSH_REQUESTS]
     compared = {"|".join(request[:count]).lower() for request in requests for count in (1, 2)}
-    # Valkey lacks these two.
-    assert {name.partition("|")[0] for name in names - compared} == {"pinkv", "nodeauth"}
+    # Valkey lacks these.
+    uncompared = {name.partition("|")[0] for name in names - compared}
+    assert uncompared == {"pinkv", "nodeauth", "nodesubscribe"}
 
 
 def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_address):
@@ -278,7 +276,7 @@ def test_command_table_matches_valkey_and_the_generator(shared_cluster, valkey_a
         name
         for name, (_, flags, first_key, _, _, categories) in actual.items()
         if (first_key != ["0"] or "movablekeys" in flags)
-        and not {"@transaction", "@scripting"} & set(categories)
+        and not {"@transaction", "@scripting", "@pubsub"} & set(categories)
     }
     # ReplyComparison follows each DUMP with a RESTORE.
     parent_names = {name.partition("|")[0] for name in data_commands}

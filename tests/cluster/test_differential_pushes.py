@@ -47,6 +47,13 @@ def parse_requests(text):
     return [shlex.split(request) for request in text.replace("\n", "|").split("|") if request]
 
 
+# The commands that this file compares.
+PUSH_REQUESTS = [
+    *parse_requests(SUBSCRIBER_REQUESTS + PUBLISHER_REQUESTS + TRACKING_REQUESTS),
+    ["config", "set"],
+]
+
+
 @pytest.fixture
 def connect_pair(start_cluster, valkey_address):
     """Returns connections to pinkv and to Valkey."""

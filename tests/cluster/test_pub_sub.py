@@ -212,3 +212,80 @@ def test_the_setting_of_the_node_applies_until_a_client_sets_one(start_cluster, 
     enable_events(cluster, connect, "")
     with pytest.raises(ReplyError, match="supports only 'notify-keyspace-events', not 'maxmemory'"):
         connect(cluster.get_seeds()[0]).execute_command("config", "set", "maxmemory", "1")
+
+
+def test_commands_of_spring_indexed_sessions(cluster, connect):
+    """Those of RedisIndexedSessionRepository at its start, a save, a logout and an expiry."""
+    enable_events(cluster, connect, "gxE")
+    subscriber = connect(cluster.get_seeds()[0])
+    subscribe(subscriber, "psubscribe", "spring:session:event:0:created:*")
+    for event in ("del", "expired"):
+        subscribe(subscriber, "subscribe", f"__keyevent@0__:{event}")
+    client = cluster.create_client()
+    for session, event in (("first", "del"), ("second", "expired")):
+        key, expiry_key = (f"spring:session:sessions:{part}{session}" for part in ("", "expires:"))
+        client.execute_command("hmset", key, "maxInactiveInterval", 1)
+        client.execute_command("sadd", "spring:session:expirations:60000", f"expires:{session}")
+        client.execute_command("publish", f"spring:session:event:0:created:{session}", session)
+        assert read_payloads(subscriber, 1) == [session]
+        client.execute_command("append", expiry_key, "")
+        client.execute_command("pexpire", expiry_key, 200 if event == "expired" else 10**6)
+        client.execute_command("pexpire", key, 10**6)
+        if event == "del":
+            client.execute_command("del", expiry_key)
+        assert subscriber.read_reply()[1:] == [
+            b"__keyevent@0__:" + event.encode(),
+            expiry_key.encode(),
+        ]
+        assert client.execute_command("hgetall", key) == [b"maxInactiveInterval", b"1"]
+
+
+@pytest.mark.parametrize("prefix", ["", "s"])
+def test_commands_of_the_redisson_lock(shared_cluster, prefix):
+    """A waiter subscribes, and the script of the unlock publishes to it."""
+    name = f"{prefix}stock"
+    channel = f"redisson_lock__channel:{{{name}}}"
+    lock = """
+        local is_free = redis.call('exists', KEYS[1]) == 0
+        if not is_free and redis.call('hexists', KEYS[1], ARGV[1]) == 0 then
+            return redis.call('pttl', KEYS[1])
+        end
+        redis.call('hincrby', KEYS[1], ARGV[1], 1)
+        redis.call('pexpire', KEYS[1], 300000)"""
+    unlock = "redis.call('del', KEYS[1]); redis.call(ARGV[1], KEYS[2], 0)"
+    with (
+        shared_cluster.connect_to_primary(name) as client,
+        shared_cluster.connect_to_primary(name) as waiter,
+    ):
+        assert client.execute_command("pubsub", "shardnumsub") == []
+        replies = client.execute_pipeline([("eval", lock, 1, name, "owner"), ("wait", 1, 0)])
+        assert replies[0] is None
+        assert replies[1] >= 1
+        subscribe(waiter, f"{prefix}subscribe", channel)
+        assert client.execute_command("eval", lock, 1, name, "waiter") > 0
+        client.execute_command("eval", unlock, 2, name, channel, f"{prefix}publish")
+        assert read_payloads(waiter, 1) == ["0"]
+        assert client.execute_command("eval", lock, 1, name, "waiter") is None
+
+
+@pytest.mark.parametrize("field_count", [2, 500])
+def test_an_expired_field_has_an_event_an_invalidation_and_ends_a_watch(
+    cluster, connect, field_count
+):
+    enable_events(cluster, connect, "gxE")
+    address = cluster.get_primary(cluster.find_shard(compute_slot("cart")))["address"]
+    subscriber, writer, watcher, reader = (connect(address) for _ in range(4))
+    subscribe(subscriber, "psubscribe", "*")
+    reader.execute_command("hello", 3)
+    reader.execute_command("client", "tracking", "on", "bcast")
+    fields = range(field_count)
+    writer.execute_command("hset", "cart", *(part for field in fields for part in (field, 1)))
+    watcher.execute_pipeline([("hpexpire", "cart", 300, "fields", 1, 0), ("watch", "cart")])
+    is_watched = watcher.execute_command("hexists", "cart", 0)
+    assert subscriber.read_reply()[2:] == [b"__keyevent@0__:hexpired", b"cart"]
+    assert [reader.read_reply() for _ in range(3)] == [[b"invalidate", [b"cart"]]] * 3
+    assert not is_watched or watcher.execute_pipeline([("multi",), ("exec",)])[1] is None
+
+    writer.execute_command("hpexpire", "cart", 50, "fields", field_count, *fields)
+    events = [subscriber.read_reply()[2] for _ in range(2)]
+    assert events == [b"__keyevent@0__:hexpired", b"__keyevent@0__:del"]

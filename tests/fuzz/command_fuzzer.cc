@@ -31,9 +31,9 @@ constexpr const char* kOperands[] = {
 std::string ConsumeDumpPayload(FuzzedDataProvider& input) {
   const bool is_legacy = input.ConsumeBool();
   std::string payload = is_legacy ? "\x01" : "";
-  payload += input.ConsumeIntegralInRange<char>(0, is_legacy ? 5 : 20);
+  payload += input.ConsumeIntegralInRange<char>(0, is_legacy ? 5 : 25);
   payload += input.ConsumeBytesAsString(input.ConsumeIntegralInRange<size_t>(0, 40));
-  if (!is_legacy) AppendFixed(payload, uint16_t{9});
+  if (!is_legacy) AppendFixed(payload, input.PickValueInArray<uint16_t>({9, 80}));
   AppendFixed(payload, is_legacy ? ComputeChecksum(payload) : ExtendRdbChecksum(0, payload));
   return payload;
 }

@@ -29,7 +29,7 @@ void CheckRoundTrip(std::string_view bytes, const auto& read, const auto& append
 void ReadInlineCollection(ValueType type, std::string_view bytes) {
   InlineCollection collection(type);
   if (!collection.Load(bytes)) return;
-  const FieldDeadlines bounds = collection.ComputeFieldDeadlines();
+  const DeadlineBounds bounds = collection.ComputeDeadlineBounds();
   PINKV_CHECK(bounds.latest == kNoExpiry || bounds.earliest <= bounds.latest);
   collection.Find("a");
 }

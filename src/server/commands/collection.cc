@@ -28,12 +28,19 @@ ReadyOrTask<Status> Collection::Open() {
   is_key_modified_ = false;
   ASSIGN_OR_RETURN(const auto info, FindKey(transaction_, key_, info_.type));
   if (!info) return Status();
-  if (RequiresFormatLevel5(*info)) [[unlikely]] {
-    return MakeUserError(fmt::format("ERR this version has no commands for a {}{}",
-                                     GetTypeDescriptor(info->type).name,
-                                     info->field_deadlines.empty() ? "" : " with field deadlines"));
+  if (!info->field_deadlines.empty()) [[unlikely]] {
+    stored_info_ = *info;
+    return OpenWithDeadlines(/*may_leave_due_fields=*/false);
+  }
+  if (RequiresFormatLevel5(info->type)) [[unlikely]] {
+    return MakeUserError(fmt::format("ERR this version has no commands for a {}",
+                                     GetTypeDescriptor(info->type).name));
   }
   info_ = *info;
+  return OpenMembers();
+}
+
+ReadyOrTask<Status> Collection::OpenMembers() {
   if (is_indexed()) {
     index_key_ = transaction_.OpenCollection(info_.collection);
     return Status();
@@ -83,7 +90,11 @@ Task<Result<std::optional<CollectionMember>>> Collection::FindIndexed(std::strin
   CO_ASSIGN_OR_RETURN(auto value, co_await index.GetField(index_key_, name));
   if (!value) co_return std::nullopt;
   found_value_ = std::move(*value);
-  co_return CollectionMember{.name = name, .value = found_value_};
+  CollectionMember field{.name = name, .value = found_value_};
+  if (has_deadlines_) {
+    CO_ASSIGN_OR_RETURN(field.expiry, co_await FindIndexedDeadline(name));
+  }
+  co_return field;
 }
 
 void Collection::PrefetchNames(std::span<const std::string_view> names, size_t index,
@@ -199,6 +210,7 @@ Status Collection::Write(const std::optional<CollectionMember>& current, Collect
                      updated.name.size(), kMaxMemberNameBytes);
   }
   updated.score = RemoveNegativeZero(updated.score);
+  has_deadlines_ |= updated.expiry != kNoExpiry;
   if (is_indexed()) {
     WriteIndexed(current, updated);
     return {};
@@ -227,6 +239,9 @@ void Collection::WriteIndexed(const std::optional<CollectionMember>& current,
     transaction_.WriteScore(info_.collection, updated.name, old_score, updated.score);
   } else {
     transaction_.WriteField(info_.collection, updated.name, current.has_value(), updated.value);
+    has_indexed_writes_ = true;
+    const UnixMillis deadline = current ? current->expiry : kNoExpiry;
+    if (deadline != updated.expiry) WriteIndexedDeadline(updated.name, deadline, updated.expiry);
   }
 }
 
@@ -249,6 +264,7 @@ void Collection::Remove(const CollectionMember& current) {
     transaction_.WriteScore(info_.collection, current.name, current.score, std::nullopt);
   } else {
     transaction_.WriteField(info_.collection, current.name, /*existed=*/true, std::nullopt);
+    WriteIndexedDeadline(current.name, current.expiry, kNoExpiry);
   }
 }
 
@@ -282,6 +298,8 @@ ReadyOrTask<Status> Collection::Save() {
   if (std::exchange(is_spillable_, false) && transaction_.IsFinalSpillDue(info_.collection)) {
     return SpillAndSave();
   }
+  if (has_deadlines_) [[unlikely]]
+    return SaveWithDeadlines();
   if (is_key_modified_ && exists()) {
     transaction_.Put(key_, info_, is_indexed() ? std::string_view() : inline_members_.encoded());
   } else if (is_key_modified_) {

@@ -5,6 +5,7 @@
 //   - A stored collection has at least one member.
 //   - A stored score is neither NaN nor -0.
 //   - A collection that has moved to the range index stays there until it is deleted or replaced.
+//   - After Open no field is past its deadline, so nothing else tests for that.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -38,13 +39,18 @@ class Collection {
   const Key& key() const { return key_; }
 
   // An absent key is an empty collection. Fails with WRONGTYPE for a key of another type.
+  // It removes the expired fields of a hash, and fails with kUnavailable while they are many.
   ReadyOrTask<Status> Open();
+  // These two replace Open and Save. The first returns whether expired fields are left.
+  Task<Result<bool>> RemoveSomeDueFields();
+  Task<Status> SetKeyDeadline(UnixMillis deadline);
 
   ValueType type() const { return info_.type; }
   // Whether the members are in the range index.
   bool is_indexed() const { return info_.collection.value != 0; }
   // After Open and before any edit: whether the key exists.
   bool exists() const { return is_indexed() || inline_members_.member_count() > 0; }
+  bool has_deadlines() const { return has_deadlines_; }
 
   ReadyOrTask<Result<uint64_t>> CountMembers();
   // The result's name is `name`. Its value is valid until the next Find or edit.
@@ -61,6 +67,8 @@ class Collection {
   void UseFieldOrder();
   // Requires range.end <= CountMembers(). A long scan yields to the event loop.
   ReadyOrTask<Status> ScanRanks(RankRange range, Direction direction, Visitor visit);
+  // A scan may omit the deadlines of fields. This adds them.
+  Task<Status> LoadDeadlines(std::deque<CollectionMember>& fields);
   // Visits about `count` members from `cursor`, and returns the next cursor, or 0 at the end. A
   // cursor holds no server state; see journal/collection-scan-cursors.md.
   Task<Result<uint64_t>> ScanFromCursor(uint64_t cursor, uint64_t count, Visitor visit);
@@ -68,6 +76,8 @@ class Collection {
   // `current` is the member's present state, from Find or a copy from a scan. Fails with
   // kLimitExceeded if the name exceeds kMaxMemberNameBytes.
   Status Write(const std::optional<CollectionMember>& current, CollectionMember updated);
+  // `current` is a result of Find. `deadline` is in the future, or kNoExpiry.
+  Status SetFieldDeadline(const CollectionMember& current, UnixMillis deadline);
   // For iteration `index` of a loop that writes the members of `batch`.
   void PrefetchWrites(const std::deque<CollectionMember>& batch, size_t index);
   void Remove(const CollectionMember& current);
@@ -87,6 +97,7 @@ class Collection {
   bool is_sorted() const { return info_.type == ValueType::kSortedSet; }
 
   CollectionMember DecodeField(std::string_view name, std::string_view value) const;
+  ReadyOrTask<Status> OpenMembers();
   Task<Status> ReadInlineMembers();
   void ScanInlineRanks(RankRange range, Direction direction, Visitor visit) const;
   void MoveToRangeIndex();
@@ -98,12 +109,24 @@ class Collection {
   Task<Status> SpillAndSave();
   Task<Status> DeleteIfEmpty();
 
+  Task<Status> OpenWithDeadlines(bool may_leave_due_fields);
+  Task<Status> RemoveDueFields(bool may_leave_due_fields);
+  Task<Result<UnixMillis>> FindIndexedDeadline(std::string_view name);
+  void WriteIndexedDeadline(std::string_view name, UnixMillis old_deadline,
+                            UnixMillis new_deadline);
+  Task<Result<DeadlineBounds>> ComputeDeadlineBounds();
+  Task<Status> SaveWithDeadlines();
+
   Transaction& transaction_;
   const Key& key_;
-  KeyInfo info_;
+  KeyInfo info_;         // With the key's own deadline, and no field deadlines.
+  KeyInfo stored_info_;  // Set if the stored key has field deadlines.
   CollectionKey index_key_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
+  bool has_indexed_writes_ = false;
+  bool has_deadlines_ = false;
+  bool are_deadlines_modified_ = false;
   bool is_spillable_ = false;
   bool uses_field_order_ = false;
   std::string found_value_;

@@ -171,7 +171,7 @@ struct CommandContext {
   BlockingState* blocking = nullptr;  // Null unless the request may wait. See blocking.h.
   CommandObserver* observer = nullptr;
   // Set by the observer. The handler adds the index of each key with a keyspace event that only it
-  // can know of: the trimming by XADD, or the creation of a consumer.
+  // can know of: the trimming by XADD, the creation of a consumer, or a field's past deadline.
   std::vector<size_t>* side_effect_keys = nullptr;
 };
 

@@ -99,6 +99,7 @@ CommandTable::CommandTable() {
   add_family(GetHashCommands(), AclCategory::kHash);
   add_family(GetListCommands(), AclCategory::kList);
   add_family(GetListEndCommands(), AclCategory::kList);
+  add_family(GetFieldExpiryCommands(), AclCategory::kHash);
   add_family(GetSetCommands(), AclCategory::kSet);
   add_family(GetSetAlgebraCommands(), AclCategory::kSet);
   add_family(GetSortedSetCommands(), AclCategory::kSortedSet);

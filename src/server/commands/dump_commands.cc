@@ -8,6 +8,7 @@
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
 #include "server/commands/list.h"
+#include "server/commands/rdb_field_deadlines.h"
 #include "server/commands/rdb_payload.h"
 #include "server/commands/rdb_stream.h"
 #include "server/resp/request_parser.h"
@@ -50,7 +51,8 @@ Task<Status> WriteStringPayload(CommandContext& context) {
 }
 
 // Stops early if the payload or the reply is too large.
-Task<Status> WriteCollectionPayload(CommandContext& context, ValueType type) {
+Task<Status> WriteCollectionPayload(CommandContext& context, KeyInfo info) {
+  const ValueType type = info.type;
   ReplyWriter& reply = context.reply;
   const size_t offset = reply.size();
   const auto check_size = [&]() -> Status {
@@ -58,6 +60,8 @@ Task<Status> WriteCollectionPayload(CommandContext& context, ValueType type) {
     return reply.CheckSize();
   };
   if (type == ValueType::kStream) co_return co_await WriteRdbStream(context, check_size);
+  if (!info.field_deadlines.empty())
+    co_return co_await WriteRdbHashWithDeadlines(context, check_size);
   Collection collection(context.transaction, context.keys[0], type);
   CO_RETURN_IF_ERROR(co_await collection.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await collection.CountMembers());
@@ -82,10 +86,11 @@ Task<Status> WriteListPayload(CommandContext& context) {
   co_return co_await list.Scan(list.ranks(), Direction::kAscending, write_element);
 }
 
-Task<Status> WritePayloadBody(CommandContext& context, ValueType type) {
+Task<Status> WritePayloadBody(CommandContext& context, const KeyInfo& info) {
+  const ValueType type = info.type;
   if (type == ValueType::kString) return WriteStringPayload(context);
   if (type == ValueType::kList) return WriteListPayload(context);
-  return WriteCollectionPayload(context, type);
+  return WriteCollectionPayload(context, info);
 }
 
 // The payload is built in the reply, where it is charged to the client memory.
@@ -97,8 +102,8 @@ Task<Status> HandleDump(CommandContext& context) {
     co_return {};
   }
   const size_t offset = reply.size();
-  CO_RETURN_IF_ERROR(co_await WritePayloadBody(context, info->type));
-  WriteRdbVersion(reply, info->type);
+  CO_RETURN_IF_ERROR(co_await WritePayloadBody(context, *info));
+  if (info->field_deadlines.empty()) WriteRdbVersion(reply, info->type);
   CO_RETURN_IF_ERROR(CheckPayloadSize(reply.size() - offset));
   // A later call at the same size does not move the reply.
   CO_RETURN_IF_ERROR(reply.CheckSize());
@@ -189,6 +194,10 @@ Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());
     if (!member) co_return co_await collection.Save();
+    if (member->expiry != kNoExpiry && member->expiry <= context.transaction.now()) {
+      CO_RETURN_IF_ERROR(co_await PaceLoop(context));
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const auto duplicate, co_await collection.Find(member->name));
     if (duplicate && !payload.allows_duplicates) {
       // Not a user error, because the earlier members must be rolled back.
@@ -215,7 +224,10 @@ Task<Status> HandleRestore(CommandContext& context) {
     CO_RETURN_IF_ERROR(co_await ValidateMembers(context, payload));
     CO_RETURN_IF_ERROR(co_await RestoreValue(context, payload));
   }
-  if (ttl != 0) ExpireKeyAt(context.transaction, key, expiry);
+  // All fields of a hash may have expired.
+  if (const auto info = ttl != 0 ? context.transaction.Find(key) : std::nullopt) {
+    CO_RETURN_IF_ERROR(co_await ExpireKeyAt(context.transaction, key, *info, expiry));
+  }
   context.reply.WriteOk();
   co_return {};
 }

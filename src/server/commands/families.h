@@ -19,6 +19,7 @@ std::span<const Command> GetHyperLogLogCommands();
 std::span<const Command> GetHashCommands();
 std::span<const Command> GetListCommands();
 std::span<const Command> GetListEndCommands();
+std::span<const Command> GetFieldExpiryCommands();
 std::span<const Command> GetSetCommands();
 std::span<const Command> GetSetAlgebraCommands();
 std::span<const Command> GetSortedSetCommands();

@@ -59,6 +59,13 @@ Status WriteLength(CommandContext& context, Collection&,
   return {};
 }
 
+// Keeps the deadline of `field`.
+Status ReplaceValue(Collection& hash, const std::optional<CollectionMember>& field,
+                    std::string_view name, std::string_view value) {
+  return hash.Write(field,
+                    {.name = name, .value = value, .expiry = field ? field->expiry : kNoExpiry});
+}
+
 Task<Status> HandleIncrement(CommandContext& context) {
   const std::string_view name = context.arguments[2];
   CO_ASSIGN_OR_RETURN(const int64_t increment, ParseIntegerArgument(context.arguments[3]));
@@ -70,7 +77,7 @@ Task<Status> HandleIncrement(CommandContext& context) {
                       ParseIntegerArgument(old_text, "ERR hash value is not an integer"));
   CO_ASSIGN_OR_RETURN(const int64_t sum, AddIntegers(value, increment));
   const fmt::format_int text(sum);
-  CO_RETURN_IF_ERROR(hash.Write(field, {name, {text.data(), text.size()}}));
+  CO_RETURN_IF_ERROR(ReplaceValue(hash, field, name, {text.data(), text.size()}));
   context.reply.WriteInteger(sum);
   co_return co_await hash.Save();
 }
@@ -86,7 +93,7 @@ Task<Status> HandleIncrementByFloat(CommandContext& context) {
   CO_ASSIGN_OR_RETURN(const auto value,
                       ParseLongDoubleArgument(old_text, "ERR hash value is not a float"));
   CO_ASSIGN_OR_RETURN(const std::string sum, AddAndFormatFloats(value, increment));
-  CO_RETURN_IF_ERROR(hash.Write(field, {name, sum}));
+  CO_RETURN_IF_ERROR(ReplaceValue(hash, field, name, sum));
   context.reply.WriteBulkString(sum);
   co_return co_await hash.Save();
 }

@@ -52,8 +52,8 @@ std::optional<CollectionMember> InlineCollection::Find(std::string_view name) {
   return member;
 }
 
-FieldDeadlines InlineCollection::ComputeFieldDeadlines() const {
-  FieldDeadlines bounds;
+DeadlineBounds InlineCollection::ComputeDeadlineBounds() const {
+  DeadlineBounds bounds;
   bool has_permanent_field = false;
   Scan([&](const CollectionMember& member) {
     const UnixMillis deadline = GetDeadline(member.expiry);

@@ -26,6 +26,15 @@ inline constexpr size_t kInlineHeaderBytes = 2;
 // Checks the version, the size and the member count.
 Status CheckInlineHeader(ValueType type, std::string_view encoded);
 
+// Of the fields of a hash.
+struct DeadlineBounds {
+  UnixMillis earliest = kNoExpiry;
+  UnixMillis latest = kNoExpiry;  // kNoExpiry unless every field has a deadline.
+
+  bool operator==(const DeadlineBounds&) const = default;
+  bool empty() const { return earliest == kNoExpiry; }
+};
+
 // A sorted set is in ScoreOrder, other types are in insertion order. Returned views are valid until
 // the next edit, and the arguments of an edit must not point into this object.
 class InlineCollection {
@@ -50,8 +59,7 @@ class InlineCollection {
     }
     ScanEncodedMembers(visit);
   }
-  // For the KeyInfo that is stored with encoded().
-  FieldDeadlines ComputeFieldDeadlines() const;
+  DeadlineBounds ComputeDeadlineBounds() const;
 
   // Adds the member, or replaces it if it `exists`. Returns false if the result would exceed a
   // threshold; the member is then absent. A member with an expiry requires a hash.

@@ -1,4 +1,5 @@
 // Commands on keys of any type.
+#include "server/commands/expiry.h"
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
 #include "server/commands/key_space.h"
@@ -86,8 +87,9 @@ Task<Status> CopyIndexedCollection(CommandContext& context, KeyInfo info) {
   CO_RETURN_IF_ERROR(co_await source.Open());
   CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await source.CountMembers());
   CO_RETURN_IF_ERROR(co_await CopyRanks(context, source, {0, member_count}, context.keys[1]));
-  if (info.expiry != kNoExpiry) context.transaction.SetExpiry(context.keys[1], info.expiry);
-  co_return {};
+  const std::optional<KeyInfo> copy = context.transaction.Find(context.keys[1]);
+  if (!copy || source.expiry() == kNoExpiry) co_return {};
+  co_return co_await SetKeyDeadline(context.transaction, context.keys[1], *copy, source.expiry());
 }
 
 Task<Status> HandleCopy(CommandContext& context) {

@@ -71,7 +71,7 @@ bool MemberList::Add(const CollectionMember& member) {
   char* name = static_cast<char*>(arena_.allocate(size, 1));
   char* value = name + member.name.copy(name, member.name.size());
   char* end = value + member.value.copy(value, member.value.size());
-  members_.push_back({{name, value}, {value, end}, member.score});
+  members_.push_back({{name, value}, {value, end}, member.score, member.expiry});
   size_bytes_ += sizeof(CollectionMember) + size;
   if (size_bytes_ > kMaxIntermediateBytes) {
     size_status_ =
@@ -94,7 +94,8 @@ Task<Status> ReadBatch(Collection& collection, RankRange& range, MemberList& bat
     co_return MakeError(ErrorCode::kInternal, "collection has no member at rank {}", range.begin);
   }
   range.begin += batch.members().size();
-  co_return {};
+  if (!collection.has_deadlines()) co_return {};
+  co_return co_await collection.LoadDeadlines(batch.members());
 }
 
 Task<Status> RemoveMembers(CommandContext& context, Collection& collection,

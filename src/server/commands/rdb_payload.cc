@@ -8,6 +8,7 @@
 #include "server/commands/errors.h"
 #include "server/commands/rdb_compact.h"
 #include "server/commands/rdb_encoding.h"
+#include "server/commands/rdb_field_deadlines.h"
 #include "server/commands/rdb_stream.h"
 #include "server/resp/numbers.h"
 
@@ -181,10 +182,8 @@ constexpr RdbEncoding kEncodings[] = {
     {RdbStreamType::kWithCounters, "stream", ValueType::kStream},
     {20, "set listpack", ValueType::kSet, CreateSequenceReader<CompactEncoding::kListpack>},
     {RdbStreamType::kWithActiveTimes, "stream", ValueType::kStream},
-    {22, "hash with field TTLs"},
-    {23, "hash listpack with field TTLs"},
-    {24, "hash with field TTLs"},
-    {25, "hash listpack with field TTLs"},
+    {22, "hash with field TTLs of a Redis release candidate"},
+    {23, "hash listpack with field TTLs of a Redis release candidate"},
     {RdbStreamType::kWithProducers, "stream", ValueType::kStream},
     {RdbStreamType::kWithReleasedEntries, "stream", ValueType::kStream},
 };
@@ -252,6 +251,10 @@ Result<DumpPayload> ParseRdbPayload(std::string_view content) {
   content.remove_suffix(sizeof(kWrittenVersion));
   if (content.empty()) return MakeUserError(kBadPayloadError);
   const auto id = static_cast<uint8_t>(content.front());
+  if (auto hash =
+          ParseHashWithDeadlines(id, LoadFixed<uint16_t>(content.end()), content.substr(1))) {
+    return *hash;
+  }
   const RdbEncoding* encoding = std::ranges::find(kEncodings, id, &RdbEncoding::id);
   if (encoding == std::end(kEncodings)) return MakeUnsupportedError(fmt::format("RDB type {}", id));
   if (encoding->create_reader == nullptr && encoding->type != ValueType::kStream) {

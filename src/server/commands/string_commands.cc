@@ -19,14 +19,6 @@ struct StringOptions {
   UnixMillis expiry = kNoExpiry;
 };
 
-std::optional<ExpiryFormat> FindExpiryFormat(std::string_view option) {
-  if (IsKeyword(option, "ex")) return kRelativeSeconds;
-  if (IsKeyword(option, "px")) return kRelativeMillis;
-  if (IsKeyword(option, "exat")) return kAbsoluteSeconds;
-  if (IsKeyword(option, "pxat")) return kAbsoluteMillis;
-  return std::nullopt;
-}
-
 // Options of one group exclude each other, but each may be repeated. Returns false on a conflict.
 template <typename Group>
 bool SelectOption(Group& selected, Group option) {
@@ -80,7 +72,7 @@ void PutString(Transaction& transaction, const Key& key, std::string_view value,
                const StringOptions& options) {
   KeyInfo info{.expiry = options.expiry};
   if (options.expiry_action == ExpiryAction::kKeep) {
-    info.expiry = transaction.Find(key).value_or(KeyInfo{}).expiry;
+    info.expiry = transaction.Find(key).value_or(KeyInfo{}).GetKeyDeadline();
   } else if (info.expiry != kNoExpiry && info.expiry <= transaction.now()) {
     DeleteIfPresent(transaction, key);
     return;
@@ -111,7 +103,7 @@ Task<Status> HandleGetWithExpiry(CommandContext& context) {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadString(context.transaction, key));
   CO_RETURN_IF_ERROR(co_await WriteValue(context, key, stored.value));
   if (options.expiry_action == ExpiryAction::kSet && stored.value) {
-    ExpireKeyAt(context.transaction, key, options.expiry);
+    CO_RETURN_IF_ERROR(co_await ExpireKeyAt(context.transaction, key, {}, options.expiry));
   } else if (options.expiry_action == ExpiryAction::kRemove && stored.expiry != kNoExpiry) {
     context.transaction.SetExpiry(key, kNoExpiry);
   }

@@ -13,9 +13,6 @@ struct Feature {
 };
 
 constexpr Feature kFeatures[] = {
-    {"per-field TTLs",
-     "hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex "
-     "httl"},
     {"geospatial indexes",
      "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember "
      "georadiusbymember_ro geosearch geosearchstore"},

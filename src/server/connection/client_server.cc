@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "server/connection/connection_admission.h"
 #include "server/connection/connection_guards.h"
+#include "server/connection/field_expiry.h"
 #include "server/connection/pubsub_commands.h"
 
 namespace pinkv {
@@ -53,6 +54,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     guards.Spawn(RedirectBlockedClients(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
     guards.Spawn(UnsubscribeFromDepartedSlots(port));
+    guards.Spawn(RemoveExpiredFields(port));
   }
   if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));
   ConnectionAdmission admission(port);

@@ -90,16 +90,21 @@ bool PortObserver::NeedsExpiredKeyNames() const {
   return tracking_.has_prefixes() || (event_classes_.HasClass('x') && PublishesEvents());
 }
 
-void PortObserver::HandleExpiredKey(SlotId slot, const KeyDigest& digest,
+void PortObserver::HandleExpiredKey(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
                                     std::optional<std::string_view> name, LogAddress address) {
   std::vector<CommitEffect> effects;
   if (const ObjectId id = ObjectId::ForKey(slot, digest); tracking_.IsTracked(id)) {
     effects.emplace_back(
         [this, id, name = std::optional<std::string>(name)] { tracking_.InvalidateKey(id, name); });
   }
-  if (name && event_classes_.HasClass('x') && PublishesEvents()) {
-    effects.push_back(CreateEventEffect("expired", *name));
-  }
+  const auto add_event = [&](char event_class, std::string_view event) {
+    if (!name || !event_classes_.HasClass(event_class) || !PublishesEvents()) return;
+    effects.push_back(CreateEventEffect(event, *name));
+  };
+  const bool is_last_field = !info.field_deadlines.empty() &&
+                             info.field_deadlines.key_deadline != GetDeadline(info.expiry);
+  add_event('x', is_last_field ? "hexpired" : "expired");
+  if (is_last_field) add_event('g', "del");
   if (effects.empty()) return;
   port_.executor.effects().AddEffects(
       std::move(effects),
@@ -115,8 +120,12 @@ Task<Status> PortObserver::ExecuteCommand(ClientSession& session, const Command&
 
 Task<Status> PortObserver::ExecuteRead(ClientSession& session, const Command& command,
                                        CommandContext& context) {
-  CO_RETURN_IF_ERROR(co_await command.handler(context));
   Transaction& transaction = context.transaction;
+  ObservedWrites writes;
+  transaction.RecordWritesIn(&writes);
+  const absl::Cleanup stop_recording = [&] { transaction.RecordWritesIn(nullptr); };
+  CO_RETURN_IF_ERROR(co_await command.handler(context));
+  AddFieldExpiries(writes, context);
   const bool reports_misses = event_classes_.HasClass('m') && PublishesEvents();
   // Only this client's own requests can end its tracking.
   const TrackingClient* client = tracking_.FindClient(session.id);
@@ -150,13 +159,14 @@ Task<Status> PortObserver::ExecuteWrite(uint64_t client_id, const Command& comma
     changes.push_back({.before = transaction.InspectKey(key).presence});
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
-  ObjectSet written_objects;
   std::vector<size_t> side_effect_keys;
   context.side_effect_keys = &side_effect_keys;
+  ObservedWrites writes;
   const size_t reply_offset = context.reply.size();
-  transaction.RecordWritesIn(&written_objects);
+  transaction.RecordWritesIn(&writes);
   const absl::Cleanup stop_recording = [&] { transaction.RecordWritesIn(nullptr); };
   CO_RETURN_IF_ERROR(co_await command.handler(context));
+  AddFieldExpiries(writes, context);
   ObjectSet visited_keys;
   for (size_t index = 0; index < changes.size(); ++index) {
     const Key& key = context.keys[index];
@@ -164,17 +174,10 @@ Task<Status> PortObserver::ExecuteWrite(uint64_t client_id, const Command& comma
     const auto [presence, collection] = transaction.InspectKey(key);
     KeyChange& change = changes[index];
     change.exists = presence == KeyPresence::kAlive;
-    change.is_written = written_objects.contains(id) ||
-                        written_objects.contains(ObjectId::ForCollection(slot, collection));
+    change.is_written = writes.objects.contains(id) ||
+                        writes.objects.contains(ObjectId::ForCollection(slot, collection));
     change.is_repeated = changes.size() > 1 && !visited_keys.insert(id).second;
-    if (change.is_written && !change.is_repeated && tracking_.IsTracked(id)) {
-      tracking_.InvalidateForWriter(id, key.name, client_id);
-      transaction.AddEffect(
-          [this, id, client_id, name = std::string(key.name)] {
-            tracking_.InvalidateKey(id, name, client_id);
-          },
-          kEffectOverheadBytes + key.name.size());
-    }
+    if (change.is_written && !change.is_repeated) AddInvalidation(client_id, key, transaction);
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   if (!PublishesEvents()) co_return {};
@@ -184,6 +187,24 @@ Task<Status> PortObserver::ExecuteWrite(uint64_t client_id, const Command& comma
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
   co_return {};
+}
+
+void PortObserver::AddFieldExpiries(const ObservedWrites& writes, CommandContext& context) {
+  if (!writes.has_expired_fields) return;
+  // Every command that opens a hash has it as its first key.
+  AddInvalidation(/*client_id=*/0, context.keys.front(), context.transaction);
+  if (PublishesEvents()) AddEvent({'x', "hexpired"}, context);
+}
+
+void PortObserver::AddInvalidation(uint64_t client_id, const Key& key, Transaction& transaction) {
+  const ObjectId id = ObjectId::ForKey(transaction.slot(), key.digest);
+  if (!tracking_.IsTracked(id)) return;
+  tracking_.InvalidateForWriter(id, key.name, client_id);
+  transaction.AddEffect(
+      [this, id, client_id, name = std::string(key.name)] {
+        tracking_.InvalidateKey(id, name, client_id);
+      },
+      kEffectOverheadBytes + key.name.size());
 }
 
 void PortObserver::AddEvent(const KeyspaceEvent& event, CommandContext& context) const {

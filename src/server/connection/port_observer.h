@@ -35,15 +35,18 @@ class PortObserver final : private KeyObserver {
   // See CommandObserver.
   Task<Status> ExecuteCommand(ClientSession& session, const Command& command,
                               CommandContext& context);
+  // `client_id` is 0 for a command of the server itself.
+  Task<Status> ExecuteWrite(uint64_t client_id, const Command& command, CommandContext& context);
 
  private:
   bool NeedsExpiredKeyNames() const override;
-  void HandleExpiredKey(SlotId slot, const KeyDigest& digest, std::optional<std::string_view> name,
-                        LogAddress address) override;
+  void HandleExpiredKey(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
+                        std::optional<std::string_view> name, LogAddress address) override;
   void HandleReplacedSlots() override { tracking_.InvalidateAllKeys(); }
 
   Task<Status> ExecuteRead(ClientSession& session, const Command& command, CommandContext& context);
-  Task<Status> ExecuteWrite(uint64_t client_id, const Command& command, CommandContext& context);
+  void AddFieldExpiries(const ObservedWrites& writes, CommandContext& context);
+  void AddInvalidation(uint64_t client_id, const Key& key, Transaction& transaction);
   bool PublishesEvents() const;
   CommitEffect CreateEventEffect(std::string_view event, std::string_view key) const;
   void AddEvent(const KeyspaceEvent& event, CommandContext& context) const;

@@ -87,6 +87,11 @@ class RunningRequest {
       keys_ = required_keys_ = std::move(needs.keys);
     }
     if (needs.needs_primary) client.routing.replica_read = ReplicaRead::kForbidden;
+    if (needs.needs_checked_write) {
+      client.routing.replica_read = ReplicaRead::kForbidden;
+      admission_.is_write = admission_.needs_clock_check = admission_.may_write_members = true;
+      return true;
+    }
     if (needs.staging_bytes > 0) {
       AwaitStagingPermit(needs.staging_bytes);
       return true;

@@ -26,7 +26,8 @@ enum class Form : uint8_t {
   kRename,
   kMoveMember,
   kMoveElement,
-  kSilent,  // Only the event of a side effect.
+  kFieldDeadline,  // The side effect is a deadline that has passed.
+  kSilent,         // Only the event of a side effect.
 };
 
 struct Rule {
@@ -63,6 +64,9 @@ constexpr Rule kRules[] = {
     {"hincrby", 'h', "hincrby", kTouch},
     {"hincrbyfloat", 'h', "hincrbyfloat", kTouch},
     {"hdel hgetdel", 'h', "hdel", kUpdate},
+    {"hexpire hpexpire hexpireat hpexpireat", 'h', "hexpire", kFieldDeadline},
+    {"hpersist", 'h', "hpersist", kUpdate},
+    {"hgetex hsetex", 'h', "", kFieldDeadline},
     {"sadd", 's', "sadd", kUpdate},
     {"srem", 's', "srem", kUpdate},
     {"spop", 's', "spop", kUpdate},
@@ -210,6 +214,25 @@ void AddMoveEvents(EventBuilder& events, Form form, const Command& command, Argu
   }
 }
 
+void AddFieldDeadlineEvents(EventBuilder& events, const Command& command, Arguments options,
+                            const KeyChange& change, bool has_passed) {
+  const auto is_end = [](std::string_view option) { return IsKeyword(option, "fields"); };
+  options = {options.begin(), std::ranges::find_if(options, is_end)};
+  if (command.name != "hsetex") {
+    const std::string_view event = HasOption(options, "persist") ? "hpersist" : "hexpire";
+    if (change.is_written) events.AddUpdate(0, has_passed ? "hexpired" : event);
+    return;
+  }
+  if (!change.is_written && !has_passed) return;
+  const bool is_new = change.before != KeyPresence::kAlive;
+  events.AddCreation(0);
+  if (is_new && has_passed) events.AddEvent(0, "new", 'n');
+  events.AddEvent(0, "hset");
+  if (SetsDeadline(command, options)) events.AddEvent(0, "hexpire");
+  if (has_passed) events.AddEvent(0, "hexpired");
+  if (!change.exists) events.AddEvent(0, "del", 'g');
+}
+
 }  // namespace
 
 Events DeriveKeyspaceEvents(const Command& command, const CommandContext& context,
@@ -224,6 +247,11 @@ Events DeriveKeyspaceEvents(const Command& command, const CommandContext& contex
     const bool is_rotation = form == kMoveElement && changes[1].is_repeated && changes[0].exists;
     if (changes[0].is_written || is_rotation) AddMoveEvents(events, form, command, options);
     if (form == kMoveMember && changes[1].is_written) events.AddUpdate(1, "sadd");
+    return events.TakeEvents();
+  }
+  if (form == kFieldDeadline) {
+    AddFieldDeadlineEvents(events, command, options, changes[0],
+                           !context.side_effect_keys->empty());
     return events.TakeEvents();
   }
   const bool sets_deadline = form == kSet && SetsDeadline(command, options);

@@ -245,10 +245,11 @@ void KeyIndex::TrackExpiry(SlotId slot, const KeyDigest& digest, const KeyInfo& 
   for (LiveKeyCounter* counter : live_key_counters_) {
     counter->HandleKeyChange(slot, digest, old_info, new_info);
   }
-  if (old_info.expiry != kNoExpiry) --expiring_key_count_;
-  if (new_info.expiry == kNoExpiry) return;
+  if (old_info.GetNextDeadline() != kNoExpiry) --expiring_key_count_;
+  const UnixMillis deadline = new_info.GetNextDeadline();
+  if (deadline == kNoExpiry) return;
   ++expiring_key_count_;
-  expiry_cycle_.LowerBounds(GetDeadline(new_info.expiry));
+  expiry_cycle_.LowerBounds(deadline);
 }
 
 // ---- Whole slots

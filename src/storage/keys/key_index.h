@@ -95,8 +95,8 @@ class KeyIndex {
   // next cursor, or nullopt at the end. A cursor is valid on every copy and across table growth.
   std::optional<uint32_t> Scan(SlotId slot, uint32_t cursor, size_t count,
                                const KeyVisitor& visit) const;
-  // One bounded step of a cyclic search for keys with expiry <= `now`. Returns false if no key can
-  // be due.
+  // One bounded step of a cyclic search for keys whose next deadline is due. Returns false if no
+  // key can be due.
   bool ScanExpired(UnixMillis now, const KeyVisitor& visit);
 
   // Committed records, in log order. The encoded record is at [address, address + size).

@@ -216,10 +216,10 @@ KeyInfo KeyTable::GetExtendedInfo(const KeyEntry& entry) const {
 
 void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   ClearInfo(entry);
-  if (info.expiry != kNoExpiry) {
+  if (const UnixMillis deadline = info.GetNextDeadline(); deadline != kNoExpiry) {
     ++expiring_key_count_;
     UnixMillis& earliest_expiry = GetPartition(entry.digest.words[0]).earliest_expiry;
-    earliest_expiry = std::min(earliest_expiry, GetDeadline(info.expiry));
+    earliest_expiry = std::min(earliest_expiry, deadline);
   }
   entry.type = static_cast<uint64_t>(info.type);
   if (FitsInEntry(info)) {
@@ -245,7 +245,7 @@ void KeyTable::ClearInfo(const KeyEntry& entry) {
   if (entry.is_uncertain()) --uncertain_key_count_;
   if (entry.expiry_field == kNoExpiry) return;
   const KeyInfo info = GetInfo(entry);
-  if (info.expiry != kNoExpiry) --expiring_key_count_;
+  if (info.GetNextDeadline() != kNoExpiry) --expiring_key_count_;
   if (!entry.is_extended()) return;
   side_maps_->infos.erase(entry.digest);
   side_maps_->anchor_count -= info.IsTemporaryKey();
@@ -312,7 +312,7 @@ KeyTable::ExpiryScan KeyTable::ScanExpired(uint32_t cursor, UnixMillis now, Entr
   if (may_have_due_key) {
     partition.earliest_expiry = kMaxUnixMillis;
     for (const KeyEntry& entry : partition.span()) {
-      const UnixMillis expiry = GetDeadline(GetInfo(entry).expiry);
+      const UnixMillis expiry = GetInfo(entry).GetNextDeadline();
       if (expiry == kNoExpiry) continue;
       partition.earliest_expiry = std::min(partition.earliest_expiry, expiry);
       if (expiry <= now) visit(entry);

@@ -11,13 +11,16 @@ namespace pinkv {
 // An anchor has always expired. Active expiry deletes it as soon as no transaction has locked it.
 inline constexpr UnixMillis kAnchorExpiry = 1;
 
-// Bounds the deadlines of a hash's fields, so that most commands and active expiry need not read
-// them. Both are plain deadlines: under an ExpiryWatermark, only the fields tell what has expired.
+// Either may be kNoExpiry.
+constexpr UnixMillis FindEarlier(UnixMillis first, UnixMillis second) {
+  return first == kNoExpiry || (second != kNoExpiry && second < first) ? second : first;
+}
+
+// For a hash in which some field has a deadline. If all have one, the KeyInfo's `expiry` is at most
+// the last of them, so such a key expires like any other. Both members are plain deadlines.
 struct FieldDeadlines {
-  // No field expires before it. kNoExpiry if no field has a deadline.
-  UnixMillis earliest = kNoExpiry;
-  // The deadline of the last field to expire. kNoExpiry unless every field has a deadline.
-  UnixMillis latest = kNoExpiry;
+  UnixMillis earliest = kNoExpiry;      // kNoExpiry if no field has a deadline.
+  UnixMillis key_deadline = kNoExpiry;  // The one that a client has given the key itself.
 
   bool operator==(const FieldDeadlines&) const = default;
   bool empty() const { return earliest == kNoExpiry; }
@@ -30,6 +33,14 @@ struct KeyInfo {
   FieldDeadlines field_deadlines{};
 
   bool operator==(const KeyInfo&) const = default;
+  // As TTL reports it. Requires a plain `expiry`.
+  UnixMillis GetKeyDeadline() const {
+    return field_deadlines.empty() ? expiry : field_deadlines.key_deadline;
+  }
+  // When the key or one of its fields expires, or kNoExpiry.
+  UnixMillis GetNextDeadline() const {
+    return FindEarlier(GetDeadline(expiry), field_deadlines.earliest);
+  }
   // An anchor is an internal key that keeps a collection live while a transaction builds it.
   bool IsTemporaryKey() const {
     return type == ValueType::kString && collection != CollectionId{} && expiry == kAnchorExpiry;

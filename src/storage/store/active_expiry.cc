@@ -16,6 +16,12 @@ constexpr size_t kSweepStepCost = 4096;
 constexpr size_t kSweptKeyCost = 16;
 constexpr size_t kSweepPageKeyCount = 256;
 constexpr size_t kMaxConcurrentNameReads = 8;
+constexpr size_t kMaxDueHashCount = 1024;
+constexpr Duration kHashRetryDelay = 1s;
+
+bool IsKeyDue(const KeyInfo& info, UnixMillis time) {
+  return info.expiry != kNoExpiry && GetDeadline(info.expiry) <= time;
+}
 
 }  // namespace
 
@@ -54,8 +60,12 @@ Duration ActiveExpiry::RunStep() {
       core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames();
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
-        if (transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))) return;
-        if (needs_names && !info.IsTemporaryKey()) {
+        const bool is_key_due = IsKeyDue(info, writer_.time());
+        if (is_key_due ? transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))
+                       : !ShouldReportHash(slot, digest, info)) {
+          return;
+        }
+        if (!info.field_deadlines.empty() || (needs_names && !info.IsTemporaryKey())) {
           unnamed_keys_.emplace_back(slot, digest);
         } else if (!DeleteIfUnused(slot, digest, info)) {
           return;
@@ -111,6 +121,26 @@ bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
   return false;
 }
 
+Task<DueHash> ActiveExpiry::TakeDueHash() {
+  while (due_hashes_.empty()) co_await hash_found_.Wait();
+  DueHash hash = std::move(due_hashes_.front());
+  due_hashes_.pop_front();
+  co_return hash;
+}
+
+bool ActiveExpiry::ShouldReportHash(SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
+  if (core_.runtime.Now() >= report_reset_time_) {
+    reported_hashes_ = {};
+    report_reset_time_ = core_.runtime.Now() + kHashRetryDelay;
+  }
+  if (due_hashes_.size() + unnamed_keys_.size() >= kMaxDueHashCount ||
+      core_.slots.GetAccess(slot) != SlotAccess::kOwned) {
+    return false;
+  }
+  const UnixMillis deadline = info.field_deadlines.earliest;
+  return std::exchange(reported_hashes_[ObjectId::ForKey(slot, digest)], deadline) != deadline;
+}
+
 Task<> ActiveExpiry::DeleteUnnamedKeys() {
   const ActivityCount::Guard guard = readers_.AddOperation();
   const auto keys = std::exchange(unnamed_keys_, {});
@@ -125,15 +155,21 @@ Task<Status> ActiveExpiry::DeleteAfterReadingName(SlotId slot, KeyDigest digest)
   Buffer storage;
   std::optional<std::string> name(core_.keys->FindCachedName(slot, digest));
   if (!name) {
-    const auto record = co_await core_.keys->Read(slot, digest, storage, ReadScope::kName);
+    // The removal of fields finds the value in the cache.
+    const bool is_hash = !core_.keys->Find(slot, digest)->field_deadlines.empty();
+    const auto record = co_await core_.keys->Read(slot, digest, storage,
+                                                  is_hash ? ReadScope::kAnyCopy : ReadScope::kName);
     if (record) name = record->key;
   }
   if (!core_.is_writing || !resources_.CheckWrite(WriteKind::kKeyDeletion)) co_return {};
   writer_.UpdateTime();
   const std::optional<KeyInfo> info = core_.keys->Find(slot, digest);
-  if (info && info->expiry != kNoExpiry && GetDeadline(info->expiry) <= writer_.time() &&
-      !transactions_.IsAliveForScript(slot, GetDeadline(info->expiry))) {
+  if (info && IsKeyDue(*info, writer_.time())) {
+    if (transactions_.IsAliveForScript(slot, GetDeadline(info->expiry))) co_return {};
     DeleteIfUnused(slot, digest, *info, name);
+  } else if (info && name && !info->field_deadlines.empty()) {
+    due_hashes_.push_back({slot, std::move(*name)});
+    hash_found_.NotifyAll();
   }
   co_return {};
 }
@@ -152,7 +188,7 @@ bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest, const Ke
   if (info.IsTemporaryKey()) return true;
   ++core_.context.counters.expired_key_count;
   if (core_.key_observer != nullptr) {
-    core_.key_observer->HandleExpiredKey(slot, digest, name, address);
+    core_.key_observer->HandleExpiredKey(slot, digest, info, name, address);
   }
   return true;
 }

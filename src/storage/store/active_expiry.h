@@ -1,9 +1,12 @@
-// Logs the deletion of expired keys that no client touches, and removes each ExpiryWatermark from
-// the slots that it no longer matters to. Runs on the primary.
+// Logs the deletion of expired keys that no client touches, finds hashes with expired fields, and
+// removes each ExpiryWatermark from the slots that it no longer matters to. Runs on the primary.
 #pragma once
+
+#include <deque>
 
 #include "runtime/async/task_scope.h"
 #include "storage/store/activity_count.h"
+#include "storage/store/key_access.h"
 #include "storage/store/log_writer.h"
 #include "storage/store/resource_monitor.h"
 
@@ -14,6 +17,9 @@ class ActiveExpiry {
   // Runs whenever the store is writing.
   ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogWriter& writer,
                const ResourceMonitor& resources, ActivityCount& readers);
+
+  // See KeyAccess.
+  Task<DueHash> TakeDueHash();
 
  private:
   // The position in the slot whose floors are being cleared.
@@ -32,7 +38,9 @@ class ActiveExpiry {
   bool SweepFloors();
   // Spends `budget`. Returns true once the log has the deletion of each key below a floor.
   bool SweepSlot(SlotId slot, size_t& budget);
-  // Reads the names of `unnamed_keys_`, and deletes those that are still expired.
+  // Returns false if the hash has been reported recently, or too many others wait.
+  bool ShouldReportHash(SlotId slot, const KeyDigest& digest, const KeyInfo& info);
+  // Reads the names of `unnamed_keys_`, and deletes or reports those that are still due.
   Task<> DeleteUnnamedKeys();
   Task<Status> DeleteAfterReadingName(SlotId slot, KeyDigest digest);
   bool DeleteIfUnused(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
@@ -44,6 +52,11 @@ class ActiveExpiry {
   const ResourceMonitor& resources_;
   ActivityCount& readers_;
   std::vector<std::pair<SlotId, KeyDigest>> unnamed_keys_;
+  std::deque<DueHash> due_hashes_;
+  Notifier hash_found_{core_.runtime};
+  // The earliest field deadline with which each hash was reported, until `report_reset_time_`.
+  ObjectMap<UnixMillis> reported_hashes_;
+  MonotonicTime report_reset_time_;
   FloorSweep sweep_;
   WriteSet writes_;
   TaskScope scope_;

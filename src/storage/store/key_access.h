@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <span>
+#include <string>
 
 #include "base/checksum.h"
 #include "base/identifiers.h"
@@ -15,6 +16,12 @@ namespace pinkv {
 class KeyObserver;
 struct KeyLookup;
 struct MemberLookup;
+
+// A hash that has expired fields.
+struct DueHash {
+  SlotId slot;
+  std::string name;
+};
 
 class KeyAccess {
  public:
@@ -49,6 +56,9 @@ class KeyAccess {
 
   // Replaces the previous one. It may be null.
   virtual void SetKeyObserver(KeyObserver* observer) = 0;
+  // Waits until the active expiry has found one. Only the server can edit a hash, so it removes the
+  // fields. Otherwise the hash is reported again about a second later.
+  virtual Task<DueHash> TakeDueHash() = 0;
 
  protected:
   ~KeyAccess() = default;

@@ -4,8 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/checksum.h"
-#include "base/identifiers.h"
+#include "storage/log/key_info.h"
 
 namespace pinkv {
 
@@ -15,7 +14,7 @@ class KeyObserver {
   virtual bool NeedsExpiredKeyNames() const = 0;
   // The primary has logged the deletion, which is applied at `address`. `name` is absent if it was
   // not needed or cannot be read.
-  virtual void HandleExpiredKey(SlotId slot, const KeyDigest& digest,
+  virtual void HandleExpiredKey(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
                                 std::optional<std::string_view> name, LogAddress address) = 0;
   // A flush, an import, a loss or a change of ownership has been applied.
   virtual void HandleReplacedSlots() = 0;

@@ -91,6 +91,10 @@ Status KeyWatch::Add(SlotId slot, const Key& key) {
     has_existing_key = true;
   }
   has_existing_key |= info->expiry == kNoExpiry;
+  // The removal of fields that are due already modifies the key.
+  if (has_existing_key && info->field_deadlines.earliest > store_.writer_.time()) {
+    first_expiry_ = std::min(first_expiry_, info->field_deadlines.earliest);
+  }
   return {};
 }
 

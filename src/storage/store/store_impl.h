@@ -91,6 +91,7 @@ class StoreImpl final : public Store, private RetainedLog {
   bool IsKeyCountBlocked() const override { return !starved_key_counts_.is_idle(); }
   void RecordStarvedReplicaKeyCount() override;
   bool AreLongWritesDelayed() const override;
+  Task<DueHash> TakeDueHash() override { return expiry_.TakeDueHash(); }
   void SetKeyObserver(KeyObserver* observer) override { core_.key_observer = observer; }
   Task<Result<LogAddress>> DeleteAllKeys(std::function<Status()> check_precondition) override {
     return writer_.DeleteAllKeys(std::move(check_precondition));

@@ -249,6 +249,7 @@ Result<Key> Transaction::AddKey(std::string_view name) {
 RestartNeeds Transaction::GetRestartNeeds() const {
   RestartNeeds needs{.has_time_conflict = HasTimeConflict(),
                      .needs_primary = entry_.needs_primary,
+                     .needs_checked_write = needs_checked_write_,
                      .staging_bytes = refused_staging_bytes_};
   const AddedKeys* added = entry_.added_keys.get();
   if (added != nullptr && (added->lacks_lock || needs.has_time_conflict)) needs.keys = added->keys;
@@ -353,6 +354,22 @@ KeyState Transaction::InspectKey(const Key& key) {
   return {is_expired ? KeyPresence::kExpired : KeyPresence::kAlive, info->collection};
 }
 
+Result<bool> Transaction::HasDueFields(const KeyInfo& info) {
+  const UnixMillis deadline = info.field_deadlines.earliest;
+  const bool is_due = deadline <= entry_.now;
+  if (entry_.mode == TransactionMode::kReadWrite ? !may_read_time_ : is_due || is_time_outdated_) {
+    needs_checked_write_ = entry_.is_aborted = true;
+  }
+  RETURN_IF_ERROR(CheckNotAborted());
+  depends_on_time_ |= is_due || deadline <= max_time_;
+  if (!is_due) min_deadline_ = std::min(min_deadline_, deadline);
+  return is_due;
+}
+
+void Transaction::RecordFieldExpiry() {
+  if (observed_writes_ != nullptr) *observed_writes_ = {.has_expired_fields = true};
+}
+
 void Transaction::RecordExpiredKey(const Key& key, UnixMillis stored_expiry) {
   const ExpiryState& state = store_.core_.expiry_state;
   if (state.IsBelowFloor(entry_.slot, stored_expiry)) return;
@@ -419,6 +436,8 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   PINKV_CHECK(info || entry_.is_aborted, "SetExpiry requires an existing key");
   if (!info) return;
   const bool was_inline = FitsInEntry(*info);
+  PINKV_CHECK(info->field_deadlines.empty() || entry_.is_aborted,
+              "SetExpiry requires a key without field deadlines");
   info->expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, expiry);
   // A deadline after the year 2109 triples the key's memory.
   adds_data_ |= was_inline && !FitsInEntry(*info);

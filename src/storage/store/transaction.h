@@ -60,6 +60,12 @@ struct KeyState {
   CollectionId collection;
 };
 
+// What one command has written.
+struct ObservedWrites {
+  ObjectSet objects;
+  bool has_expired_fields = false;  // Their removal is not in `objects`.
+};
+
 struct TransactionOutcome {
   // The reply may be sent once the store has applied this address.
   LogAddress required_address;
@@ -79,6 +85,8 @@ struct RestartNeeds {
   // It failed on a replica, because only the primary can tell whether its keys have expired, or
   // because it blocked the replica's log for too long.
   bool needs_primary = false;
+  // It has met a hash with field deadlines, for which it must be a write with a clock check.
+  bool needs_checked_write = false;
   uint64_t staging_bytes = 0;  // Unless 0, the size that its StagingReservation must cover.
 };
 
@@ -127,8 +135,10 @@ class Transaction {
     effect_bytes_ += size_bytes;
     if (effect_bytes_ <= kMaxEffectBytes) effects_.push_back(std::move(effect));
   }
-  // Unless it is null, `objects` gets the keys and collections that are written from now on.
-  void RecordWritesIn(ObjectSet* objects) { written_objects_ = objects; }
+  // Unless it is null, `writes` gets the keys and collections that are written from now on.
+  void RecordWritesIn(ObservedWrites* writes) { observed_writes_ = writes; }
+  // Declares that the command has so far only removed expired fields.
+  void RecordFieldExpiry();
   bool has_effects() const { return !effects_.empty(); }
   std::vector<CommitEffect> TakeEffects() { return std::move(effects_); }
 
@@ -184,6 +194,10 @@ class Transaction {
   bool DeleteIfPresent(const Key& key);
   // Unlike Find, it does not make the result depend on the time, so no reply may depend on it.
   KeyState InspectKey(const Key& key);
+  // Precedes any use of the fields of a hash with field deadlines. If it returns true, the caller
+  // removes the due ones first: a field has expired only once its removal is logged. Fails with
+  // kUnavailable if the transaction must start again for that.
+  Result<bool> HasDueFields(const KeyInfo& info);
   // The string or inline collection of an existing key. Valid until the transaction next suspends
   // or writes; it may be passed to Put.
   Task<Result<std::string_view>> ReadValue(const Key& key);
@@ -193,7 +207,7 @@ class Transaction {
   Task<Result<std::optional<uint64_t>>> ReadLostMemberCount(const Key& key);
   // Replaces the key without reading it. `value` is empty if info.collection is set.
   void Put(const Key& key, const KeyInfo& info, std::string_view value);
-  // Both require an existing key.
+  // Both require an existing key, and the first one without field deadlines.
   void SetExpiry(const Key& key, UnixMillis expiry);
   void Delete(const Key& key);
   // Logs an AnnotationRecord for the writes so far. Below format level 5, it and a Put that needs
@@ -289,8 +303,8 @@ class Transaction {
   void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
   void RecordWrite(ObjectId id) {
-    if (written_objects_ != nullptr) [[unlikely]]
-      written_objects_->insert(id);
+    if (observed_writes_ != nullptr) [[unlikely]]
+      observed_writes_->objects.insert(id);
   }
 
   StoreImpl& store_;
@@ -303,6 +317,7 @@ class Transaction {
   uint64_t refused_staging_bytes_ = 0;
   bool lacks_write_memory_ = false;
   bool lacks_format_level_5_ = false;
+  bool needs_checked_write_ = false;
   bool has_found_uncertain_key_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
@@ -326,7 +341,7 @@ class Transaction {
   Buffer read_storage_;
   std::vector<CommitEffect> effects_;
   uint64_t effect_bytes_ = 0;
-  ObjectSet* written_objects_ = nullptr;
+  ObservedWrites* observed_writes_ = nullptr;
   // For each verified ambiguous digest, the unique digest of the only key that may use it.
   absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
 };

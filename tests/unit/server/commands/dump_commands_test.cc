@@ -1,4 +1,5 @@
 // The payload formats. test_differential.py exchanges payloads with Valkey.
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <boost/crc.hpp>
 
@@ -191,11 +192,27 @@ TEST_F(DumpTest, RefusesAnInvalidCompressedString) {
               testing::HasSubstr("exceeds the limit"));
 }
 
+TEST_F(DumpTest, RestoresTheFieldDeadlinesOfRedis) {
+  fixture.store().context().is_format_level_5_enabled = true;
+  // From Redis 8.8, as a listpack and as a hash table.
+  for (const char* hex : {"1900409452a30300002c2c00000009008161020101f400409452a303000009816302"
+                          "0301f407409452a30300000981620202010001ff",
+                          "1800409452a303000003080163c003000162c002010161c001"}) {
+    const std::string content = absl::HexStringToBytes(hex);
+    EXPECT_EQ(Restore(AppendRdbTrailer(content, /*version=*/14)), "+OK");
+    EXPECT_EQ(Execute("hpexpiretime a fields 3 a b c"), "[:4000000000000 :-1 :4000000000007]");
+    EXPECT_EQ(Execute("hget a c"), "3");
+    EXPECT_EQ(Restore(AppendRdbTrailer(content.substr(0, content.size() - 1), /*version=*/14)),
+              "-ERR Bad data format");
+  }
+}
+
 TEST_F(DumpTest, RefusesAnInvalidPayloadWithoutWriting) {
   EXPECT_EQ(Execute("set a old"), "+OK");
-  for (const auto& [content, name] : {std::pair("\x09\x00"s, "hash zipmap"),
-                                      {"\x19\x01x", "hash listpack with field TTLs"},
-                                      {"\x70", "RDB type 112"}}) {
+  for (const auto& [content, name] :
+       {std::pair("\x09\x00"s, "hash zipmap"),
+        {"\x17\x01x", "hash listpack with field TTLs of a Redis release candidate"},
+        {"\x70", "RDB type 112"}}) {
     EXPECT_EQ(Restore(AppendRdbTrailer(content)),
               fmt::format("-ERR DUMP payload has the unsupported encoding '{}'", name));
   }

@@ -16,13 +16,13 @@ TEST(InlineFieldExpiryTest, FirstExpiryChangesTheVersion) {
   ASSERT_TRUE(hash.Write({.name = "x", .value = "1"}, /*exists=*/false));
   ASSERT_TRUE(hash.Write({.name = "y", .value = "2"}, /*exists=*/false));
   EXPECT_EQ(hash.encoded(), "\x01\x02\x01x\x01\x31\x01y\x01\x32"sv);
-  EXPECT_TRUE(hash.ComputeFieldDeadlines().empty());
+  EXPECT_TRUE(hash.ComputeDeadlineBounds().empty());
 
   ASSERT_TRUE(hash.Write({.name = "x", .value = "1", .expiry = 300}, /*exists=*/true));
   EXPECT_EQ(hash.encoded(), "\x02\x02\x01x\x03\xac\x02\x31\x01y\x02\x00\x32"sv);
-  EXPECT_EQ(hash.ComputeFieldDeadlines(), (FieldDeadlines{300, kNoExpiry}));
+  EXPECT_EQ(hash.ComputeDeadlineBounds(), (DeadlineBounds{300, kNoExpiry}));
   ASSERT_TRUE(hash.Write({.name = "y", .expiry = TagDeadline(500, 3)}, /*exists=*/true));
-  EXPECT_EQ(hash.ComputeFieldDeadlines(), (FieldDeadlines{300, 500}));
+  EXPECT_EQ(hash.ComputeDeadlineBounds(), (DeadlineBounds{300, 500}));
 }
 
 TEST(InlineFieldExpiryTest, MatchesAListUpToTheSizeLimit) {
@@ -75,17 +75,12 @@ class Level5ValueTest : public CommandTest {
 TEST_F(Level5ValueTest, CommandsRefuseWhatTheyCannotInterpret) {
   PutKey("list", {.type = ValueType::kList}, "\x01\x01\x01x");
   PutKey("unknown", {.type = ValueType{200}}, "\x01\x01\x01x");
-  PutKey("hash", {.type = ValueType::kHash, .field_deadlines = {5, 5}}, "\x02\x01\x01x\x01\x05");
   CheckScript(R"(
     type list => +list
     type unknown => +unknown
     get list => -WRONGTYPE Operation against a key holding the wrong kind of value
     lrange list 0 -1 => [x]
-    hget hash x => -ERR this version has no commands for a hash with field deadlines
-    copy hash copy => :1
-    rename copy renamed => +OK
-    hlen renamed => -ERR this version has no commands for a hash with field deadlines
-    del list unknown hash renamed => :4
+    del list unknown => :2
   )");
 }
 

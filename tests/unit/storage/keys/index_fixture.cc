@@ -172,7 +172,7 @@ void IndexFixture::CheckAllKeys() {
   uint64_t expiring_count = 0;
   for (const auto& [id, expected] : applied.keys) {
     ASSERT_NO_FATAL_FAILURE(CheckKey(id));
-    expiring_count += expected.expiry != kNoExpiry ? 1 : 0;
+    expiring_count += expected.expiry != kNoExpiry || !expected.field_deadlines.empty() ? 1 : 0;
   }
   uint64_t key_count = 0;
   for (SlotId slot; slot.value < slot_count; ++slot.value) key_count += index->CountKeys(slot);
