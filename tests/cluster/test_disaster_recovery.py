@@ -112,15 +112,20 @@ def test_recovery_of_one_shard_fails_no_request_of_another(start_loaded_cluster)
     assert cluster.create_client().execute_command("GET", "b") == b"in shard 0"
 
 
-def test_a_surviving_primary_is_recovered_without_a_loss(start_loaded_cluster):
+@pytest.mark.parametrize("is_first_demoted", [True, False])
+def test_a_surviving_primary_is_recovered_without_a_loss(start_loaded_cluster, is_first_demoted):
     cluster = start_loaded_cluster("--key-prefix=concurrent", shard_count=1, has_faults=True)
     write_data(cluster)
     lost_nodes = [copy["node"] for copy in cluster.get_copies(0, "replica")]
     for name in lost_nodes:
         cluster.kill_node(name)
+        if is_first_demoted:
+            wait_until(lambda: cluster.get_copies(0, "learner"), "the first replica is demoted")
+    for _ in lost_nodes:
         cluster.add_node()
     dry_run = cluster.run_admin_command("recover-shard", 0, check=False).stderr
-    assert "loses no acknowledged write" in dry_run
+    # Two voters may have elected without etcd, which the command cannot rule out.
+    assert ("loses no acknowledged write" if is_first_demoted else "are lost") in dry_run
     cluster.run_admin_command("recover-shard", 0, "--accept-data-loss", "--wait", timeout=120)
     for name in lost_nodes:
         cluster.run_admin_command("drain-node", name)

@@ -84,6 +84,54 @@ set(WEAKEN_ACTIVATE_WITHOUT_HOLDER
     COPIES=3 EPOCHS=3 RESTARTS=0 DISK_FAULTS=1 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
 set(WEAKEN_SERVE_ON_RESERVATION
     COPIES=3 EPOCHS=3 RESTARTS=0 DISK_FAULTS=0 VOTER_CHANGES=1 UNKNOWN_SWAPS=1)
+
+# Elections and restarts without etcd. journal/failover-without-etcd.md has the larger searches.
+# Each call sets `name` to the parameters, of which the arguments override these defaults.
+function(set_outage_parameters name)
+  set(parameters ${ARGN})
+  foreach(default COPIES=3 EPOCHS=2 WRITES=1 RESTARTS=0 DISK_FAULTS=0 VOTER_CHANGES=0 UNKNOWN_SWAPS=0)
+    string(REGEX MATCH "^[A-Z_]+=" prefix ${default})
+    if(NOT ";${ARGN}" MATCHES ";${prefix}")
+      list(APPEND parameters ${default})
+    endif()
+  endforeach()
+  set(${name} ETCD_OUTAGES=1 ${parameters} PARENT_SCOPE)
+endfunction()
+
+set_outage_parameters(outage_and_rivals EPOCHS=3)
+set_outage_parameters(outage_and_restart RESTARTS=1)
+set_outage_parameters(outage_and_disk_fault DISK_FAULTS=1)
+set_outage_parameters(outage_and_four_voters COPIES=4 INITIAL_VOTERS=4 UNKNOWN_SWAPS=1)
+set_outage_parameters(outage_and_rollback ETCD_ROLLBACKS=1 VOTER_CHANGES=1 UNKNOWN_SWAPS=1)
+add_model_test(reconfiguration EtcdOutageAndRivalCandidates ${outage_and_rivals})
+add_model_test(reconfiguration EtcdOutageAndRestart ${outage_and_restart})
+add_model_test(reconfiguration EtcdOutageAndDiskFault ${outage_and_disk_fault})
+add_model_test(reconfiguration EtcdOutageAndFourVoters ${outage_and_four_voters})
+add_model_test(reconfiguration EtcdOutageRollbackAndLateSwap ${outage_and_rollback})
+
+set(WEAKEN_VOTE_TWICE ${outage_and_rivals})
+set(WEAKEN_RESTORE_FROM_PRIMARY ${outage_and_restart})
+set(WEAKEN_RESTORE_VOTER_FROM_ETCD ${outage_and_restart})
+set(WEAKEN_REPORT_NO_CANDIDACY ${outage_and_restart})
+set(WEAKEN_ELECT_WITH_TWO_OF_FOUR ${outage_and_four_voters})
+set_outage_parameters(WEAKEN_ELECT_WITH_ONE_OF_TWO INITIAL_VOTERS=2 VOTER_CHANGES=1)
+set_outage_parameters(WEAKEN_ELECT_WITH_UNTRUSTED_VOTER
+    DISK_FAULTS=1 VOTER_CHANGES=1 CANDIDATES=4 FAILING_COPIES=2)
+set_outage_parameters(WEAKEN_ELECT_DESPITE_PENDING_CHANGE COPIES=4 VOTER_CHANGES=1)
+set_outage_parameters(WEAKEN_ELECT_DESPITE_LATER_RECORD COPIES=4 WRITES=0 VOTER_CHANGES=2 CANDIDATES=4)
+set_outage_parameters(WEAKEN_SEAL_ONLY_PAIRS_OF_THE_PRIMARY
+    EPOCHS=3 WRITES=0 DISK_FAULTS=1 CANDIDATES=5 FAILING_COPIES=2)
+set_outage_parameters(WEAKEN_RESTORE_WITHOUT_WITNESS INITIAL_VOTERS=2 DISK_FAULTS=1)
+set_outage_parameters(WEAKEN_RESTORE_LEARNER_FROM_ETCD
+    INITIAL_VOTERS=2 ETCD_ROLLBACKS=1 RESTARTS=1 VOTER_CHANGES=1 CANDIDATES=2 FAILING_COPIES=4)
+set_outage_parameters(WEAKEN_RESTORE_FROM_OUTDATED_VOTERS
+    COPIES=4 INITIAL_VOTERS=2 RESTARTS=1 VOTER_CHANGES=1 CANDIDATES=8 FAILING_COPIES=2)
+set_outage_parameters(WEAKEN_LEARNER_SKIPS_PRIMARY
+    COPIES=4 LEARNER_CANDIDATES=1 RESTARTS=2 CANDIDATES=8 FAILING_COPIES=6 MAX_DEPTH=44)
+set_outage_parameters(WEAKEN_STREAM_TO_LEARNER_EARLY
+    COPIES=4 EPOCHS=3 WRITES=0 RESTARTS=2 CANDIDATES=4 FAILING_COPIES=6 MAX_DEPTH=34)
+set_outage_parameters(WEAKEN_SUCCEED_WITHOUT_ASKING
+    COPIES=4 SUCCESSIONS=1 DISK_FAULTS=1 VOTER_CHANGES=1 CANDIDATES=4 FAILING_COPIES=2 MAX_DEPTH=36)
 add_weakening_tests(reconfiguration ${successive_disk_faults})
 
 set(delayed_feed WRITES=1 READS=2 FLUSHES=1 SWITCHES=1)

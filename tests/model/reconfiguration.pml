@@ -6,6 +6,7 @@
  *   - A counted voter confirms a primary's epoch only while that primary has every committed entry
  *     and, unless etcd was rolled back, no later epoch is active (P2).
  *   - A candidate finds evidence of an etcd rollback only after one.
+ *   - Unless etcd was rolled back, no two logs have one epoch from different elections.
  *
  * Abstractions:
  *   - Elections are numbered in real time, which stands for their random ids. Their epochs are the
@@ -20,6 +21,8 @@
  *     node's new incarnation.
  *   - Only the seal detects a rollback, and it stops only that election. A swap that was prepared
  *     on a record which the rollback has erased fails.
+ *   - With ETCD_OUTAGES, a copy that does not use etcd knows any record that etcd has ever had. An
+ *     outage or a slow etcd only disables or delays steps. The serving lease is omitted.
  *
  * Parameters: COPIES (3 or 4), EPOCHS (at most 4), the budgets RESTARTS, DISK_FAULTS, VOTER_CHANGES
  * and UNKNOWN_SWAPS, and those with a default below. Each WEAKEN_ macro removes one safeguard.
@@ -43,7 +46,18 @@
 #ifndef EPOCHS_BEFORE_ROLLBACK
 #define EPOCHS_BEFORE_ROLLBACK EPOCHS
 #endif
-#ifndef LOGS_MEMBERSHIP
+#ifndef CANDIDATES
+#define CANDIDATES 15  /* The set of copies that may stand. */
+#endif
+#ifndef FAILING_COPIES
+#define FAILING_COPIES 15  /* The set of copies that may restart or lose their disk. */
+#endif
+#ifndef ETCD_OUTAGES
+#define ETCD_OUTAGES 0  /* 1 adds unreserved elections, and promises restored from other copies. */
+#endif
+#if ETCD_OUTAGES
+#define LOGS_MEMBERSHIP 1
+#elif !defined(LOGS_MEMBERSHIP)
 #define LOGS_MEMBERSHIP ETCD_ROLLBACKS  /* 0 is the protocol below format level 5. */
 #endif
 #ifdef WEAKEN_SKIP_MEMBERSHIP_LOG
@@ -57,6 +71,7 @@
 #define IS_PREFIX(first, second) (((first) & ~(second)) == 0)
 #define LOWEST_BIT(set) ((set) & -(set))
 #define HAS_ONE_BIT(set) ((set) != 0 && (set) == LOWEST_BIT(set))
+#define COUNT_COPIES(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
 
 #define ELECTION_ENTRIES (2 + LOGS_MEMBERSHIP * (1 + VOTER_CHANGES))
 #define ENTRIES (EPOCHS * ELECTION_ENTRIES)
@@ -104,8 +119,13 @@ typedef Copy {
   unsigned promise : 4;
   bit has_caught_up_since_restart;
 
+  /* Until it has restored its promise. It uses `base`, `replies` and `pending_entries` for that. */
+  bit is_restoring;
+  bit is_base_confirmed;
+
   /* As a candidate or a primary. `base` is the record as it has last read or written it. */
   unsigned election : 3;
+  bit lacks_reservation;
   Record base;
 
   /* As a candidate. */
@@ -140,6 +160,11 @@ byte election_count = 1;
 #if LOGS_MEMBERSHIP
 Membership memberships[ENTRIES];
 #endif
+#if ETCD_OUTAGES
+Membership past_records[EPOCHS + VOTER_CHANGES + ETCD_ROLLBACKS];  /* With their own versions. */
+byte past_record_count;
+#endif
+byte unreserved_elections;
 
 int committed_log = 1;
 short closed_log;
@@ -175,20 +200,61 @@ hidden Record no_record;
 #else
 #define HAS_QUORUM_REPLIED(members) true
 #endif
+/* An unreserved election may have made any voter the primary. */
+#if ETCD_OUTAGES && !defined(WEAKEN_SEAL_ONLY_PAIRS_OF_THE_PRIMARY)
+#define ARE_SEALED(members, first, second) (!IS_PREFIX(BIT(first) | BIT(second), members.voters) || \
+    COVERS(BIT(first), BIT(second)) || COVERS(BIT(second), BIT(first)))
+#define ARE_ALL_PAIRS_SEALED(members) (ARE_SEALED(members, 0, 1) && ARE_SEALED(members, 0, 2) && \
+    ARE_SEALED(members, 0, 3) && ARE_SEALED(members, 1, 2) && ARE_SEALED(members, 1, 3) && \
+    ARE_SEALED(members, 2, 3))
+#else
+#define ARE_ALL_PAIRS_SEALED(members) true
+#endif
+/* CheckUnreservedSealRule. */
+#if defined(WEAKEN_ELECT_WITH_UNTRUSTED_VOTER)
+#define IS_SEALED_WITHOUT_ETCD (COUNT_COPIES(self.base.members.voters & ~self.replies) <= 1)
+#elif defined(WEAKEN_ELECT_WITH_TWO_OF_FOUR)
+#define IS_SEALED_WITHOUT_ETCD (COUNT_COPIES(self.base.members.voters & self.trusted_replies) >= 2)
+#else
+#define IS_SEALED_WITHOUT_ETCD (COUNT_COPIES(self.base.members.voters & ~self.trusted_replies) <= 1)
+#endif
+#ifdef WEAKEN_ELECT_WITH_ONE_OF_TWO
+#define MIN_VOTERS_WITHOUT_ETCD 2
+#else
+#define MIN_VOTERS_WITHOUT_ETCD 3
+#endif
+/* No restarted copy asks a learner for its promise, so no primary may outlast the learner's seal. */
+#if ETCD_OUTAGES && !defined(WEAKEN_LEARNER_SKIPS_PRIMARY)
+#define HAS_LEARNER_SEALED_PRIMARY (!IS_LEARNER || (self.replies & self.base.members.primary) != 0)
+#else
+#define HAS_LEARNER_SEALED_PRIMARY true
+#endif
+#define IS_SEAL_COMPLETE (self.lacks_reservation -> IS_SEALED_WITHOUT_ETCD : \
+    IS_SEALED(self.base.members) && HAS_LEARNER_SEALED_PRIMARY)
+/* A copy votes once in an epoch. Only a candidate can take back its vote, which is for itself. */
+#if ETCD_OUTAGES && !defined(WEAKEN_VOTE_TWICE)
+#define MAY_VOTE(index) (copies[index].promise < epochs[self.election] || \
+    (IS_RIVAL(copies[index]) && HAS(copies[index].replies, index)))
+#else
+#define MAY_VOTE(index) (copies[index].promise <= epochs[self.election])
+#endif
+#define IS_RIVAL(copy) (ETCD_OUTAGES && copy.election != 0 && copy.election != self.election && \
+    !copy.is_primary && epochs[copy.election] == epochs[self.election])
 #ifdef WEAKEN_SEAL_ONE_VOTER
 #define IS_SEALED(members) (self.trusted_replies != 0)
 #else
-#define IS_SEALED(members) (HAS_QUORUM_REPLIED(members) && \
+#define IS_SEALED(members) (HAS_QUORUM_REPLIED(members) && ARE_ALL_PAIRS_SEALED(members) && \
     IS_PAIR_SEALED(members, 0) && IS_PAIR_SEALED(members, 1) && \
     IS_PAIR_SEALED(members, 2) && IS_PAIR_SEALED(members, 3))
 #endif
 
 #define IS_RUNNING(index) (index < COPIES && !HAS(wiped_copies, index))
+#define IS_PARTICIPATING(index) (IS_RUNNING(index) && !copies[index].is_restoring)
 #define IS_CANDIDATE (self.election != 0 && !self.is_primary)
 #define IS_BASE_CURRENT (etcd.last_election == self.election && etcd.epoch == self.base.epoch && \
     etcd.change_count == self.base.change_count)
 #define IS_NEXT_APPLIED (etcd.epoch == self.promise && HAS(etcd.elections, self.election) && \
-    (!self.is_activated || etcd.change_count > self.base.change_count))
+    (self.base.epoch < self.promise || etcd.change_count > self.base.change_count))
 #define MAY_CHANGE_VOTERS (self.is_activated && IS_BASE_CURRENT && voter_changes > 0 && \
     self.next.voters == 0)
 #define IS_WRITE_COMMITTED ((committed_log & self.write_entry) != 0)
@@ -248,7 +314,8 @@ hidden Record no_record;
 #ifdef WEAKEN_ALLOW_TWO_DAMAGED_DISKS
 #define MAY_DAMAGE_DISK (disk_faults > 0)
 #else
-#define MAY_DAMAGE_DISK (disk_faults > 0 && (damaged_copies & ~BIT(_pid)) == 0)
+#define MAY_DAMAGE_DISK \
+    (disk_faults > 0 && HAS(FAILING_COPIES, _pid) && (damaged_copies & ~BIT(_pid)) == 0)
 #endif
 
 /* A copy follows only the election from which its log has an epoch. */
@@ -260,9 +327,17 @@ hidden Record no_record;
 #endif
 /* Entries may have been committed through a voter that has forgotten its promise. */
 #if LOGS_MEMBERSHIP && !defined(WEAKEN_TRUNCATE_WITHOUT_CONFIRMATION)
-#define MAY_TRUNCATE (self.counted_voters != 0 || HAS(etcd.elections, self.election))
+#define MAY_TRUNCATE \
+    (self.counted_voters != 0 || HAS(etcd.elections | unreserved_elections, self.election))
 #else
 #define MAY_TRUNCATE true
+#endif
+/* An epoch that only a learner has could be used again. */
+#ifdef WEAKEN_STREAM_TO_LEARNER_EARLY
+#define MAY_STREAM_TO(index) true
+#else
+#define MAY_STREAM_TO(index) \
+    (!self.lacks_reservation || self.is_activated || HAS(self.base.members.voters, index))
 #endif
 /* Together, the two rollbacks can erase every trace of a promise. */
 #ifdef WEAKEN_ALLOW_DISK_AND_ETCD_ROLLBACK
@@ -288,6 +363,7 @@ inline clear_replies(copy) {
 
 inline end_election(copy) {
   copy.election = 0; assign_record(copy.base, no_record); clear_replies(copy);
+  copy.lacks_reservation = false; copy.is_restoring = false; copy.is_base_confirmed = false;
   copy.is_primary = false; copy.is_activated = false;
   copy.counted_voters = 0; copy.provisional_voters = 0;
   copy.epoch_record_holders = 0; copy.write_entry = 0; copy.write_holders = 0;
@@ -375,7 +451,8 @@ inline log_membership() {
 #define IS_ELECTION_UNKNOWN(record) false
 #else
 #define IS_ELECTION_UNKNOWN(record) \
-    (epochs[entry_election] >= record.epoch && !HAS(record.elections, entry_election))
+    (epochs[entry_election] >= record.epoch && \
+     !HAS(record.elections | unreserved_elections, entry_election))
 #endif
 /* FindRollbackEvidence and IsPending, for the entry that find_newest_membership has found. */
 #define IS_EVIDENCE(record) (IS_BASE_LATER(record) || IS_ELECTION_UNKNOWN(record))
@@ -387,12 +464,26 @@ inline log_membership() {
 #define IS_OBSOLETE (!IS_EVIDENCE(etcd) && !IS_PENDING(etcd))
 #endif
 
+/* CheckVotersAreCurrent. */
+#define IS_AHEAD(record) (IS_PENDING(record) || epochs[entry_election] > record.epoch)
+#define CHANGES_VOTERS(record) \
+    (IS_AHEAD(record) && memberships[entry_index].members.voters != record.members.voters)
+#if defined(WEAKEN_ELECT_DESPITE_PENDING_CHANGE)
+#define MAY_BE_OUTDATED(record) IS_BASE_LATER(record)
+#elif defined(WEAKEN_ELECT_DESPITE_LATER_RECORD)
+#define MAY_BE_OUTDATED(record) (!IS_BASE_LATER(record) && CHANGES_VOTERS(record))
+#else
+#define MAY_BE_OUTDATED(record) (IS_BASE_LATER(record) || CHANGES_VOTERS(record))
+#endif
+
 inline inspect_membership(source_log) {
   find_newest_membership(source_log);
   if
-  :: IS_EVIDENCE(self.base) -> assert(is_etcd_rolled_back); end_election(self)
+  :: self.lacks_reservation && MAY_BE_OUTDATED(self.base) -> end_election(self)
+  :: !self.lacks_reservation && IS_EVIDENCE(self.base) ->
+    assert(is_etcd_rolled_back); end_election(self)
 #ifndef WEAKEN_IGNORE_PENDING_RECORD
-  :: !IS_EVIDENCE(self.base) && IS_PENDING(self.base) ->
+  :: !self.lacks_reservation && !IS_EVIDENCE(self.base) && IS_PENDING(self.base) ->
     self.pending_entries = self.pending_entries | BIT(entry_index)
 #endif
   :: else
@@ -443,6 +534,102 @@ inline change_voters(next_voters) {
   d_step { self.counted_voters = self.counted_voters & self.next.voters; log_membership() }
 }
 
+#if ETCD_OUTAGES
+inline remember_record() {
+  assign_configuration(past_records[past_record_count].members, etcd.members);
+  past_records[past_record_count].base_epoch = etcd.epoch;
+  past_records[past_record_count].base_change_count = etcd.change_count;
+  past_record_count++
+}
+
+inline load_past_record(index) {
+  assign_configuration(self.base.members, past_records[index].members);
+  self.base.epoch = past_records[index].base_epoch;
+  self.base.change_count = past_records[index].base_change_count
+}
+
+/* CheckPromiseIsRestored, for one configuration. */
+#define ALL_ROLES(members) (members.voters | members.witness)
+#if defined(WEAKEN_RESTORE_FROM_PRIMARY)
+#define HAVE_ALL_REPLIED(members, set) ((self.replies & members.primary) != 0)
+#else
+#define HAVE_ALL_REPLIED(members, set) IS_PREFIX(set, self.replies | wiped_copies)
+#endif
+#ifdef WEAKEN_RESTORE_WITHOUT_WITNESS
+#define IS_RESTORED_WITHOUT_ETCD(members) HAVE_ALL_REPLIED(members, members.voters)
+#else
+#define IS_RESTORED_WITHOUT_ETCD(members) HAVE_ALL_REPLIED(members, ALL_ROLES(members))
+#endif
+#ifdef WEAKEN_RESTORE_LEARNER_FROM_ETCD
+#define HAS_ASKED_FOR_LATER_RECORDS(members) true
+#else
+#define HAS_ASKED_FOR_LATER_RECORDS(members) \
+    ((self.replies & members.primary) != 0 || IS_QUORUM(members, self.replies))
+#endif
+#ifdef WEAKEN_RESTORE_VOTER_FROM_ETCD
+#define IS_RESTORED_WITH_ETCD(members) HAS_ASKED_FOR_LATER_RECORDS(members)
+#else
+#define IS_RESTORED_WITH_ETCD(members) \
+    (HAS(members.voters, _pid) && COUNT_COPIES(members.voters) >= 3 -> \
+     HAVE_ALL_REPLIED(members, members.voters) : HAS_ASKED_FOR_LATER_RECORDS(members))
+#endif
+#define IS_RESTORED(members) \
+    (self.is_base_confirmed -> IS_RESTORED_WITH_ETCD(members) : IS_RESTORED_WITHOUT_ETCD(members))
+/* In `pending_entries`: a log shows a record whose voters the copy does not know. */
+#define LATER_RECORD 1
+
+inline ask_for_promise(index) {
+  self.promise = MAX(self.promise, copies[index].promise);
+#ifndef WEAKEN_REPORT_NO_CANDIDACY
+  /* In a handover, the candidate seals itself after the primary. */
+  self.promise = MAX(self.promise, epochs[copies[index].election]);
+#endif
+  self.replies = self.replies | BIT(index);
+  find_newest_membership(copies[index].log);
+#ifndef WEAKEN_RESTORE_FROM_OUTDATED_VOTERS
+  if
+  :: IS_BASE_LATER(self.base) -> self.pending_entries = self.pending_entries | LATER_RECORD
+  :: !IS_BASE_LATER(self.base) && IS_AHEAD(self.base) ->
+    self.pending_entries = self.pending_entries | BIT(entry_index)
+  :: else
+  fi
+#endif
+}
+
+inline finish_restoring() {
+  entries = self.pending_entries & LATER_RECORD;
+  for (cursor : 1 .. ENTRIES - 1) {
+    entries = entries |
+        (HAS(self.pending_entries, cursor) && !IS_RESTORED(memberships[cursor].members))
+  }
+  if
+  :: entries == 0 -> end_election(self)
+  :: else
+  fi
+}
+
+/* Ends a restart. The copy reads etcd, or starts from a saved record. */
+inline begin_restoring() {
+  select (choice : 0 .. past_record_count);
+  self.is_restoring = true;
+  d_step {
+    if
+    :: choice == past_record_count ->
+      assign_record(self.base, etcd);
+      self.base.reserved_epoch = 0; self.base.last_election = 0; self.base.elections = 0;
+      self.is_base_confirmed = true
+    :: else -> load_past_record(choice); self.promise = MAX(self.base.epoch, LAST_EPOCH(self.log))
+    fi;
+    choice = 0;
+    ask_for_promise(_pid)
+  }
+}
+#else
+#define remember_record() skip
+#define begin_restoring() skip
+#define ask_for_promise(index) skip
+#endif
+
 /* Only the holder of the newest reservation can have read the revision that a swap compares. */
 inline apply_swap(configuration) {
   assign_configuration(etcd.members, configuration);
@@ -452,23 +639,33 @@ inline apply_swap(configuration) {
     etcd.elections = BIT(etcd.last_election)
   :: else -> etcd.change_count++
   fi;
+  remember_record();
   assign_configuration(late_swap, no_configuration)
 }
 
 inline finish_swap() {
   assign_configuration(self.base.members, self.next);
-  self.base.epoch = self.promise; self.base.change_count = self.base.change_count + 1;
   if
-  :: !self.is_activated -> self.base.change_count = 0; commit_log(EPOCH_RECORD(self.election))
-  :: else
+  :: self.base.epoch < self.promise ->
+    self.base.change_count = 0; commit_log(EPOCH_RECORD(self.election))
+  :: else -> self.base.change_count++
   fi;
+  self.base.epoch = self.promise;
   self.is_activated = true; self.provisional_voters = 0;
   self.counted_voters = REPLICA_VOTERS(self.next);
   self.membership_entry = 0; self.membership_holders = 0;
   assign_configuration(self.next, no_configuration); self.is_next_uncertain = false
 }
 
+inline end_rival_election(copy) {
+  if
+  :: IS_RIVAL(copy) -> end_election(copy)
+  :: else
+  fi
+}
+
 inline seal_voter(index) {
+  end_rival_election(copies[index]);
   raise_promise(copies[index], epochs[self.election]);
   self.replies = self.replies | BIT(index);
   self.trusted_replies = self.trusted_replies | (copies[index].has_caught_up_since_restart << index);
@@ -479,6 +676,8 @@ inline seal_voter(index) {
   inspect_membership(copies[index].log);
   if
   :: LAST_EPOCH(copies[index].log) >= epochs[self.election] -> end_election(self)
+  /* The order of the bits requires that. The same election could have begun later. */
+  :: ETCD_OUTAGES && LAST_ELECTION(copies[index].log) > self.election -> end_election(self)
   :: else
   fi
 }
@@ -488,6 +687,7 @@ inline seal_voter(index) {
 
 /* Opens the stream to a replica, or sends it one entry, and records its acknowledgement. */
 inline stream_log(replica, index) {
+  end_rival_election(replica);
   if
   :: replica.promise < self.promise || !IS_PREFIX(replica.log, self.log) ||
      (!replica.has_caught_up_since_restart && replica.trust_log == 0) ->
@@ -545,12 +745,15 @@ inline damage_disk() {
 #define SEALED_MEMBERS (self.pending_entries != 0 -> 15 : BIT(_pid) | \
     self.base.members.voters | self.base.members.witness | (self.base.predecessor != 0) << 3)
 
-/* The steps that involve a second copy. A copy follows no rival in its own epoch. */
+/* The steps that involve a second copy. A primary follows no rival in its own epoch. */
 #define PEER_STEPS(index) \
-  :: d_step { IS_RUNNING(index) && IS_CANDIDATE && HAS(SEALED_MEMBERS & ~self.replies, index) && \
-              copies[index].promise <= epochs[self.election] -> seal_voter(index) } \
-  :: d_step { IS_RUNNING(index) && index != _pid && self.is_primary && FOLLOWS(copies[index]) && \
-              epochs[copies[index].election] != self.promise -> \
+  :: d_step { IS_RUNNING(index) && self.is_restoring && !HAS(self.replies, index) -> \
+              ask_for_promise(index) } \
+  :: d_step { IS_PARTICIPATING(index) && IS_CANDIDATE && MAY_VOTE(index) && \
+              HAS(SEALED_MEMBERS & ~self.replies, index) -> seal_voter(index) } \
+  :: d_step { IS_PARTICIPATING(index) && index != _pid && self.is_primary && \
+              FOLLOWS(copies[index]) && MAY_STREAM_TO(index) && \
+              (epochs[copies[index].election] != self.promise || IS_RIVAL(copies[index])) -> \
               if \
               :: !IS_PREFIX(copies[index].log, self.log) && !MAY_TRUNCATE -> \
                 raise_promise(copies[index], self.promise) \
@@ -561,6 +764,19 @@ inline damage_disk() {
   :: atomic { MAY_CHANGE_VOTERS && HAS(self.counted_voters, index) && \
               (self.counted_voters & ~BIT(index) & COMMIT_HOLDERS) != 0 -> \
               change_voters(etcd.members.voters & ~BIT(index)) }
+
+#define HAS_EPOCH(index) (IS_RUNNING(index) && LAST_EPOCH(copies[index].log) == self.promise)
+#define IS_EPOCH_UNUSED (!HAS_EPOCH(0) && !HAS_EPOCH(1) && !HAS_EPOCH(2) && !HAS_EPOCH(COPIES - 1))
+#define MAY_STAND (HAS(CANDIDATES, _pid) && !self.is_restoring && \
+    election_count < (is_etcd_rolled_back -> EPOCHS : EPOCHS_BEFORE_ROLLBACK))
+/* CheckTakeover gives a learner only the epoch after the active one. */
+#define MAY_STAND_AS_LEARNER (LEARNER_CANDIDATES && \
+    (!ETCD_OUTAGES || MAX(etcd.reserved_epoch, self.promise) == etcd.epoch))
+/* MakeLateReservation. */
+#define MAY_RESERVE_LATE (etcd.epoch < self.promise && etcd.reserved_epoch <= self.promise && \
+    etcd.members.voters == self.base.members.voters && \
+    (etcd.epoch > self.base.epoch || \
+     (etcd.epoch == self.base.epoch && etcd.change_count >= self.base.change_count)))
 
 active [COPIES] proctype run_copy() {
   byte choice;
@@ -574,8 +790,7 @@ active [COPIES] proctype run_copy() {
 #endif
 
   /* Reserve. A late reservation is one whose candidate takes no further step. */
-  :: d_step { (LEARNER_CANDIDATES || HAS(etcd.members.voters, _pid)) &&
-              election_count < (is_etcd_rolled_back -> EPOCHS : EPOCHS_BEFORE_ROLLBACK) ->
+  :: d_step { MAY_STAND && (HAS(etcd.members.voters, _pid) || MAY_STAND_AS_LEARNER) ->
       end_election(self);
       assign_record(self.base, etcd);
       self.base.reserved_epoch = 0; self.base.last_election = 0;
@@ -585,9 +800,51 @@ active [COPIES] proctype run_copy() {
       etcd.elections = etcd.elections | BIT(self.election);
       assign_configuration(late_swap, no_configuration) }
 
+#if ETCD_OUTAGES
+  /* Stand without a reservation. The poll may have shown a higher promise. */
+  :: atomic { MAY_STAND ->
+      select (choice : 0 .. past_record_count - 1);
+      if
+      :: HAS(past_records[choice].members.voters, _pid) &&
+         COUNT_COPIES(past_records[choice].members.voters) >= MIN_VOTERS_WITHOUT_ETCD ->
+        d_step {
+          end_election(self); load_past_record(choice);
+          election_count++; self.election = election_count; self.lacks_reservation = true;
+          unreserved_elections = unreserved_elections | BIT(self.election)
+        }
+        if
+        :: epochs[self.election] = MAX(self.base.epoch, self.promise) + 1
+        :: epochs[self.election - 1] > MAX(self.base.epoch, self.promise) ->
+          epochs[self.election] = epochs[self.election - 1] + 1
+        fi;
+        d_step { seal_voter(_pid) }
+      :: else
+      fi;
+      choice = 0 }
+
+  /* Serve with the same voters, reserve the epoch when etcd answers, and publish it. */
+  :: d_step { self.lacks_reservation && self.is_primary && !self.is_activated && IS_LOG_DURABLE &&
+              (self.epoch_record_holders & self.base.members.voters) != 0 ->
+      self.is_activated = true; self.provisional_voters = 0;
+      self.counted_voters = self.base.members.voters & ~BIT(_pid);
+      commit_log(EPOCH_RECORD(self.election)) }
+  :: d_step { self.lacks_reservation && self.is_primary && MAY_RESERVE_LATE ->
+      assign_record(self.base, etcd);
+      self.base.reserved_epoch = 0; self.base.last_election = 0; self.base.elections = 0;
+      self.lacks_reservation = false;
+      etcd.reserved_epoch = self.promise; etcd.last_election = self.election;
+      etcd.elections = etcd.elections | BIT(self.election);
+      assign_configuration(late_swap, no_configuration) }
+  :: atomic { self.is_activated && self.base.epoch < self.promise && IS_BASE_CURRENT &&
+              self.next.voters == 0 && self.membership_entry == EPOCH_RECORD(self.election) ->
+      choose_next(etcd.members.voters); d_step { log_membership() } }
+
+  :: d_step { self.is_restoring && IS_RESTORED(self.base.members) -> finish_restoring() }
+#endif
+
   /* Recover the highest log entry by entry, then append the epoch record. It has the members that
      the activation will have if every sealed voter stores it. */
-  :: d_step { IS_CANDIDATE && HAS(self.replies, _pid) && IS_SEALED(self.base.members) ->
+  :: d_step { IS_CANDIDATE && HAS(self.replies, _pid) && IS_SEAL_COMPLETE ->
 #ifdef WEAKEN_SKIP_RECOVERY
       self.highest_log = self.log;
 #endif
@@ -595,13 +852,15 @@ active [COPIES] proctype run_copy() {
       if
       :: entries != 0
       :: entries == 0 && self.log == self.highest_log ->
-        self.provisional_voters = PROVISIONAL_VOTERS;
+        assert(is_etcd_rolled_back || IS_EPOCH_UNUSED);
+        self.provisional_voters = (self.lacks_reservation -> 0 : PROVISIONAL_VOTERS);
         self.is_primary = true; self.has_caught_up_since_restart = true;
 #if LOGS_MEMBERSHIP
         self.next.primary = BIT(_pid);
         self.next.voters = self.base.members.voters & (self.replies | ~self.base.members.primary);
         self.next.voters =
             (IS_LEARNER -> REPLICA_VOTERS(self.base.members) | BIT(_pid) : self.next.voters);
+        self.next.voters = (self.lacks_reservation -> self.base.members.voters : self.next.voters);
         self.next.witness = self.base.members.witness;
         if
         :: self.next.witness == 0 && HAS_ONE_BIT(REPLICA_VOTERS(self.next)) ->
@@ -655,6 +914,12 @@ active [COPIES] proctype run_copy() {
 
   /* Take the place of a closed copy, and learn that another copy has. */
   :: d_step { SUCCESSIONS && _pid == 3 && closed_log != 0 && etcd.predecessor == 0 ->
+#if ETCD_OUTAGES && !defined(WEAKEN_SUCCEED_WITHOUT_ASKING)
+      for (cursor : 0 .. 2) {
+        entries = (HAS(etcd.members.voters, cursor) -> copies[cursor].promise : 0);
+        raise_promise(self, entries)
+      }
+#endif
       find_newest_membership(closed_log);
       etcd.predecessor = (IS_OBSOLETE -> wiped_copies & 7 : 0) }
   :: d_step { IS_BASE_CURRENT && self.base.predecessor != etcd.predecessor ->
@@ -662,7 +927,7 @@ active [COPIES] proctype run_copy() {
 
   /* Give up a change whose record does not reach a quorum. */
   :: d_step { self.is_activated && self.next.voters != 0 && MAY_ABANDON_CHANGE ->
-      self.counted_voters = REPLICA_VOTERS(self.base.members);
+      self.counted_voters = self.base.members.voters & ~BIT(_pid);
       assign_configuration(self.next, no_configuration); self.is_next_uncertain = false }
 #endif
 
@@ -705,7 +970,8 @@ active [COPIES] proctype run_copy() {
       commit_log(self.write_entry) }
 
   /* Power loss. */
-  :: d_step { restarts > 0 -> restarts--; restart_copy() }
+  :: atomic { restarts > 0 && HAS(FAILING_COPIES, _pid) ->
+      d_step { restarts--; restart_copy() } begin_restoring() }
 
   /* Restart on an older disk. */
   :: atomic { MAY_ROLL_BACK_DISK ->
@@ -714,7 +980,9 @@ active [COPIES] proctype run_copy() {
       :: true
       fi;
       select (choice : 0 .. ELECTION_ENTRIES * election_count);
-      d_step { self.durable_log = self.durable_log & (BIT(choice) - 1); choice = 0; damage_disk() } }
+      self.durable_log = self.durable_log & (BIT(choice) - 1);
+      d_step { choice = 0; damage_disk() }
+      begin_restoring() }
 
   /* Lose the disk. This incarnation never runs again. */
   :: atomic { MAY_DAMAGE_DISK ->
@@ -747,6 +1015,7 @@ active proctype run_etcd() {
     assign_configuration(copies[0].base.members, etcd.members); copies[0].base.epoch = 1;
     copies[0].counted_voters = REPLICA_VOTERS(etcd.members);
     copies[0].epoch_record_holders = REPLICA_VOTERS(etcd.members);
+    remember_record();
     is_initialized = true
   }
   do

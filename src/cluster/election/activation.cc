@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <utility>
 
 #include "base/logging.h"
 #include "cluster/election/handover.h"
+#include "cluster/election/late_reservation.h"
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/timeouts.h"
@@ -29,13 +31,16 @@ class Activation {
         base_(std::move(election.base)),
         epoch_(base_.reserved_epoch),
         sealed_(std::move(election.sealed)),
+        previous_primary_(election.previous_primary),
         logs_membership_(election.logs_membership),
+        is_unreserved_(election.is_unreserved),
         replaces_primary_(IsLearnerCandidate(base_, self_)) {}
 
   Task<Status> Run() {
     Primary& primary = role_manager_.BecomePrimary(PredictMembership());
     context_.runtime.ReachProbe("failover.recovered");
-    const Status activated = co_await Activate(primary);
+    const Status activated =
+        co_await (is_unreserved_ ? ActivateUnreserved(primary) : Activate(primary));
     if (!activated) role_manager_.StepDown();
     co_return activated;
   }
@@ -43,7 +48,7 @@ class Activation {
  private:
   // An etcd that has lost writes may give this epoch to another copy.
   bool HoldsReservation() const {
-    return metadata_.record().reserved_epoch == epoch_ && metadata_.record().reserved_by == self_;
+    return pinkv::HoldsReservation(metadata_.record(), epoch_, self_);
   }
   bool IsEpochActive() const {
     return metadata_.record().epoch == epoch_ && metadata_.record().primary == self_;
@@ -61,6 +66,12 @@ class Activation {
   // with other roles takes a second record.
   std::optional<LoggedMembership> PredictMembership() const {
     if (!logs_membership_) return std::nullopt;
+    if (is_unreserved_) {
+      ShardRecord activated = base_;
+      activated.epoch = epoch_;
+      activated.primary = self_;
+      return DescribeMembership(base_, activated);
+    }
     std::set<CopyId> holders;
     for (const auto& [copy, is_trusted] : sealed_) {
       if (copy != self_ && !(replaces_primary_ && copy == base_.primary)) holders.insert(copy);
@@ -217,6 +228,40 @@ class Activation {
     co_return true;
   }
 
+  // Serves as soon as a voter that can commit has the epoch record. Without one, the activation
+  // must change the voters, and so needs etcd.
+  Task<Status> ActivateUnreserved(Primary& primary) {
+    role_manager_.RunWhilePrimary(
+        ReserveEpochLate(context_, metadata_, base_, base_.reservations.back()));
+    std::set<CopyId> voters = GetReplicaVoters(base_);
+    voters.insert(base_.primary);
+    voters.erase(self_);
+    const std::set<CopyId> remote_voters =
+        GetRemoteVoters(*context_.cluster.view(), base_, context_.self);
+    const auto can_commit = [&](CopyId copy) {
+      return voters.contains(copy) && CanCommitAlone(copy, remote_voters);
+    };
+    const bool expects_holder = std::ranges::any_of(std::views::keys(sealed_), can_commit);
+    const MonotonicTime deadline =
+        context_.runtime.Now() + (expects_holder ? kRemoteDemotionLag : 0s);
+    while (std::ranges::none_of(primary.ListReplicasWithEpochRecord(), can_commit)) {
+      if (metadata_.record().reserved_epoch > epoch_ || primary.IsLocalDiskLagging()) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "two voters did not store the record of epoch {}", epoch_);
+      }
+      if (HoldsReservation() && context_.runtime.Now() >= deadline) {
+        base_ = metadata_.record();
+        co_return co_await Activate(primary);
+      }
+      co_await primary.quorum_changed().WaitFor(kHeartbeatInterval);
+    }
+    context_.runtime.ReachProbe("failover.activating");
+    if (!sealed_.contains(previous_primary_)) primary.MarkAsFailed(previous_primary_);
+    role_manager_.ActivatePrimary(std::move(voters), sealed_);
+    LogInfo("{}: primary of epoch {}", context_.GetName(), epoch_);
+    co_return {};
+  }
+
   Task<Status> Activate(Primary& primary) {
     CO_ASSIGN_OR_RETURN(activated_, co_await WaitForHolders(primary));
     context_.runtime.ReachProbe("failover.activating");
@@ -237,7 +282,7 @@ class Activation {
       }
     }
     primary.SetPendingRemoteVoters({});
-    role_manager_.ActivatePrimary(GetReplicaVoters(metadata_.record()));
+    role_manager_.ActivatePrimary(GetReplicaVoters(metadata_.record()), sealed_);
     LogInfo("{}: primary of epoch {}", context_.GetName(), epoch_);
     context_.runtime.ReachProbe("failover.activated");
     co_return {};
@@ -250,7 +295,9 @@ class Activation {
   ShardRecord base_;
   Epoch epoch_;
   SealedMembers sealed_;
+  CopyId previous_primary_;
   bool logs_membership_;
+  bool is_unreserved_;
   // This copy is a learner. The previous primary stays a voter only as the last resort.
   bool replaces_primary_;
   ShardRecord activated_;  // Every attempt at the swap has these roles.

@@ -1,4 +1,5 @@
-// The last steps of an election: the epoch record, its second copy, and the swap in etcd.
+// The last steps of an election: the epoch record, its second copy, and the swap in etcd. An
+// unreserved election that keeps the voters leaves that swap to its MembershipManager.
 #pragma once
 
 #include "cluster/election/role_manager.h"
@@ -10,7 +11,9 @@ namespace pinkv {
 struct SealedElection {
   ShardRecord base;  // As its reservation has left it.
   SealedMembers sealed;
+  CopyId previous_primary;  // `base` may name an earlier one.
   bool logs_membership = false;
+  bool is_unreserved = false;  // Then etcd does not have the reservation of `base` yet.
 };
 
 // Makes the copy the primary of the reserved epoch. After an error it is not.

@@ -1,15 +1,14 @@
 #include "cluster/election/election.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
-#include <tuple>
+#include <array>
+#include <optional>
 #include <utility>
-#include <vector>
+#include <variant>
 
 #include "base/logging.h"
 #include "cluster/election/activation.h"
-#include "cluster/election/broadcast.h"
+#include "cluster/election/serving_lease.h"
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/logged_membership.h"
@@ -20,33 +19,26 @@ namespace {
 
 class Election {
  public:
-  Election(RoleManager& role_manager, ElectionKind kind)
+  Election(RoleManager& role_manager, ElectionKind kind, const CandidateState& candidate)
       : role_manager_(role_manager),
         context_(role_manager.context()),
         metadata_(role_manager.metadata()),
-        self_(context_.self.copy),
-        kind_(kind),
         base_(metadata_.versioned_record()),
-        logs_membership_(metadata_.IsMembershipLogged()) {}
+        logs_membership_(candidate.logs_membership),
+        machine_(base_.record, kind, candidate, context_.runtime.Now()),
+        has_result_(context_.runtime) {}
 
   Task<Status> Run() {
-    const Member* member = base_.record.FindMember(self_);
-    if (member == nullptr ||
-        (IsLearnerCandidate(base_.record, self_) && kind_ != ElectionKind::kTakeover)) {
-      co_return MakeError(ErrorCode::kConflict,
-                          "only a voter can become primary without the primary's request");
-    }
-    if (kind_ == ElectionKind::kFailover) CO_RETURN_IF_ERROR(co_await PollMembers());
-    CO_RETURN_IF_ERROR(co_await ReserveEpoch());
-    context_.runtime.ReachProbe("failover.reserved");
-    CO_RETURN_IF_ERROR(co_await RunUnlessLogStalls(SealVoters()));
-    context_.runtime.ReachProbe("failover.sealed");
-    CO_RETURN_IF_ERROR(co_await RunUnlessLogStalls(RecoverHighestLog()));
-    co_return co_await ActivateEpoch(role_manager_,
-                                     {reserved_, GetSealedMembers(), logs_membership_});
+    CO_RETURN_IF_ERROR(co_await RunUnlessLogStalls(SealAndRecover()));
+    co_return co_await ActivateEpoch(
+        role_manager_,
+        {machine_.reserved_record(), machine_.GetSealedMembers(), machine_.GetPreviousPrimary(),
+         logs_membership_, machine_.seal_request().unreserved_base_epoch.has_value()});
   }
 
  private:
+  using Machine = ElectionMachine;
+
   // A candidate vetoes every other one, so it must not wait for a hung disk.
   Task<Status> RunUnlessLogStalls(Task<Status> step) {
     const auto detect_stall = [&]() -> Task<Status> {
@@ -57,166 +49,115 @@ class Election {
     co_return co_await Race(context_.runtime, std::move(step), detect_stall());
   }
 
-  // Succeeds if the members that would accept a new primary could complete an election.
-  Status CountVotes(const std::map<CopyId, PollReply>& replies) const {
-    SealedMembers granted = {{self_, role_manager_.has_caught_up_since_restart()}};
-    for (const auto& [copy, reply] : replies) {
-      if (reply.vote == Vote::kVeto) {
-        return MakeError(ErrorCode::kConflict, "{} is leading the shard",
-                         base_.record.FindMember(copy)->node);
-      }
-      if (reply.vote == Vote::kGrant) granted[copy] = reply.has_caught_up_since_restart;
-    }
-    RETURN_IF_ERROR(CheckElectionRule(base_.record, granted, logs_membership_));
-    if (granted.size() < 2) {
-      return MakeError(ErrorCode::kUnavailable, "no second copy is available for a new epoch");
-    }
-    return {};
+  Task<Status> SealAndRecover() {
+    Machine::Outcome outcome = co_await RunMachine();
+    co_return co_await std::visit([&](auto& action) { return Perform(std::move(action)); },
+                                  outcome);
   }
 
-  Task<Status> PollMembers() {
-    Broadcast<PollReply> poll(context_);
-    for (const Member& member : base_.record.members) {
-      if (member.copy != self_) poll.Send(member, PollRequest{});
-    }
-    const MonotonicTime veto_deadline = context_.runtime.Now() + kVetoTimeout;
-    while (true) {
-      const Status result = CountVotes(poll.replies());
-      if (!poll.replies().empty() || poll.is_finished()) {
-        role_manager_.set_suspicion_shared(
-            !poll.replies().empty() && std::ranges::all_of(poll.replies(), [](const auto& entry) {
-              return entry.second.vote == Vote::kGrant;
-            }));
-      }
-      const bool is_decided = result ? context_.runtime.Now() >= veto_deadline
-                                     : result.error().code == ErrorCode::kConflict ||
-                                           HasDenial(poll.replies(), veto_deadline);
-      if (is_decided || poll.is_finished()) co_return poll.AppendCallErrors(result);
-      co_await poll.call_finished().WaitFor(kHeartbeatInterval);
-    }
-  }
-
-  // A denial soon becomes outdated, so the poll is repeated instead of awaiting silent members.
-  bool HasDenial(const std::map<CopyId, PollReply>& replies, MonotonicTime veto_deadline) const {
-    return context_.runtime.Now() >= veto_deadline &&
-           std::ranges::any_of(replies,
-                               [](const auto& entry) { return entry.second.vote == Vote::kDeny; });
-  }
-
-  // The swap proves that base_ is the active configuration, and freezes its voters.
-  Task<Status> ReserveEpoch() {
-    epoch_ = {std::max(base_.record.reserved_epoch, role_manager_.promised_epoch()).value + 1};
-    election_id_ = logs_membership_ ? context_.runtime.GetRandom() | 1 : 0;
-    reserved_ = MakeReservedRecord(base_.record, epoch_, self_, election_id_);
-    context_.runtime.ReachProbe("failover.reserving");
-    const MonotonicTime request_time = context_.runtime.Now();
-    const Status reserved = co_await metadata_.Swap(reserved_, base_.revision);
-    if (reserved) {
-      role_manager_.RecordReservation(epoch_, request_time);
-      LogInfo("{}: reserved epoch {}", context_.GetName(), epoch_);
-    } else if (reserved.error().code == ErrorCode::kConflict) {
-      CO_RETURN_IF_ERROR(co_await metadata_.Refresh());
-    }
-    co_return reserved;
-  }
-
-  SealedMembers GetSealedMembers() const {
-    SealedMembers sealed;
-    for (const auto& [copy, reply] : seal_replies_)
-      sealed[copy] = reply.has_caught_up_since_restart;
-    return sealed;
-  }
-
-  Task<Status> SealVoters() {
-    Broadcast<SealReply> seal(context_);
-    const Member* primary = base_.record.FindMember(base_.record.primary);
-    if (kind_ == ElectionKind::kTakeover && primary != nullptr && primary->copy != self_) {
-      seal.Send(*primary, SealRequest{epoch_});
-      co_await seal.call_finished().Wait();
-    }
-    CO_ASSIGN_OR_RETURN(seal_replies_[self_], co_await role_manager_.Seal(epoch_));
-    std::set<CopyId> asked_copies;
-    while (true) {
-      seal_replies_.merge(seal.replies());
-      CO_RETURN_IF_ERROR(co_await CheckNoRollback());
-      const std::vector<VoterConfiguration> pending = ListPendingConfigurations();
-      for (const Member& member : base_.record.members) {
-        if (IsSealRequired(member.copy, pending) && !seal_replies_.contains(member.copy) &&
-            asked_copies.insert(member.copy).second) {
-          seal.Send(member, SealRequest{epoch_});
-        }
-      }
-      const Status result =
-          CheckElectionRule(base_.record, GetSealedMembers(), logs_membership_, pending);
-      if (result || seal.is_finished()) co_return seal.AppendCallErrors(result);
-      co_await seal.call_finished().Wait();
-    }
-  }
-
-  // Suspends only to report a rollback.
-  Task<Status> CheckNoRollback() {
-    for (const auto& [copy, reply] : seal_replies_) {
-      if (!reply.membership) continue;
-      const auto evidence = FindRollbackEvidence(base_.record, *reply.membership);
-      if (!evidence) continue;
-      context_.runtime.ReachProbe("failover.rollback_detected");
-      CO_RETURN_IF_ERROR(co_await metadata_.ReportRollback(*reply.membership));
-      co_return MakeError(ErrorCode::kConflict, "etcd has lost writes: {}", *evidence);
-    }
-    co_return {};
-  }
-
-  std::vector<VoterConfiguration> ListPendingConfigurations() const {
-    std::vector<VoterConfiguration> pending;
-    for (const auto& [copy, reply] : seal_replies_) {
-      if (reply.membership && IsPending(base_.record, *reply.membership)) {
-        pending.push_back(GetConfiguration(*reply.membership));
-      }
-    }
-    return pending;
-  }
-
-  bool IsSealRequired(CopyId copy, const std::vector<VoterConfiguration>& pending) const {
-    const auto has_role = [&](const VoterConfiguration& configuration) {
-      return HasRole(configuration, copy);
+  Task<Machine::Outcome> RunMachine() {
+    TaskScope scope(context_.runtime);
+    const auto run_request = [&](Machine::Request request) -> Task<> {
+      co_await std::visit([&](auto& action) { return Perform(std::move(action)); }, request);
+      has_result_.NotifyAll();
     };
-    return has_role(GetConfiguration(base_.record)) || std::ranges::any_of(pending, has_role) ||
-           std::ranges::count(base_.record.successions, copy, &Succession::copy) > 0;
+    while (true) {
+      const MonotonicTime now = context_.runtime.Now();
+      for (Machine::Request& request : machine_.Advance(now)) {
+        scope.Spawn(run_request(std::move(request)));
+      }
+      if (machine_.outcome()) co_return *machine_.outcome();
+      co_await has_result_.Wait(machine_.GetDeadline(now));
+    }
   }
 
-  Task<Status> RecoverHighestLog() {
-    // A voter is the better source: a learner's log may begin later.
-    const auto& [copy, highest] =
-        *std::ranges::max_element(seal_replies_, {}, [&](const auto& entry) {
-          return std::tuple(entry.second.end, base_.record.FindMember(entry.first)->is_voter);
-        });
-    if (highest.end.epoch >= epoch_) {
-      co_return MakeError(ErrorCode::kConflict, "a log already contains epoch {}",
-                          highest.end.epoch);
+  template <typename Reply>
+  Task<Result<Reply>> CallMember(Member member, MembershipRequest request) {
+    co_return co_await context_.peers.Call<Reply>(member.GetPeerAddress(), PeerService::kMembership,
+                                                  request, kPeerTimeout);
+  }
+
+  Task<> Perform(Machine::SendPoll action) {
+    machine_.HandlePollResult(action.member.copy,
+                              co_await CallMember<PollReply>(action.member, action.request));
+    if (const auto is_shared = machine_.IsSuspicionShared()) {
+      role_manager_.set_suspicion_shared(*is_shared);
     }
-    if (logs_membership_ && FindCommonPrefix(context_.store.log().history(), highest.history) <
-                                context_.store.log().end().address) {
-      CO_RETURN_IF_ERROR(co_await metadata_.ConfirmReservation({epoch_, election_id_}));
+  }
+
+  Task<> Perform(Machine::ObtainLease /*action*/) {
+    context_.runtime.ReachProbe("failover.obtaining_lease");
+    lease_start_time_ = context_.runtime.Now();
+    machine_.HandleLeaseResult(
+        co_await ConfirmEpochIsUnfenced(context_, metadata_, base_.record.epoch));
+  }
+
+  Task<> Perform(Machine::ReserveEpoch /*action*/) {
+    context_.runtime.ReachProbe("failover.reserving");
+    lease_start_time_ = context_.runtime.Now();
+    Status reserved = co_await metadata_.Swap(machine_.reserved_record(), base_.revision);
+    if (!reserved && reserved.error().code == ErrorCode::kConflict) {
+      if (Status refreshed = co_await metadata_.Refresh(); !refreshed) reserved = refreshed;
     }
-    if (highest.end != context_.store.log().end()) {
-      CO_RETURN_IF_ERROR(co_await FetchLog(
-          context_, epoch_, base_.record.FindMember(copy)->GetPeerAddress(), highest));
+    machine_.HandleReservationResult(std::move(reserved));
+  }
+
+  Task<> Perform(Machine::SendSeal action) {
+    if (action.member.copy == context_.self.copy) {
+      machine_.HandleSealResult(action.member.copy, co_await role_manager_.Seal(action.request));
+    } else {
+      machine_.HandleSealResult(action.member.copy,
+                                co_await CallMember<SealReply>(action.member, action.request));
     }
-    if (const auto& failure = context_.store.failure()) co_return std::unexpected(*failure);
+  }
+
+  Task<> Perform(Machine::BeginCandidacy /*action*/) {
+    const SealRequest& request = machine_.seal_request();
+    if (request.unreserved_base_epoch && metadata_.versioned_record().revision != base_.revision) {
+      machine_.HandleCandidacyResult(
+          MakeError(ErrorCode::kConflict, "the shard's record has changed since the poll"));
+      co_return;
+    }
+    role_manager_.BeginCandidacy(request, lease_start_time_);
+    LogInfo("{}: {} epoch {}", context_.GetName(),
+            request.unreserved_base_epoch ? "stands for" : "reserved", request.epoch);
+    context_.runtime.ReachProbe(request.unreserved_base_epoch ? "failover.standing_unreserved"
+                                                              : "failover.reserved");
+    machine_.HandleCandidacyResult({});
+  }
+
+  Task<Status> Perform(Machine::RecoverLog action) {
+    context_.runtime.ReachProbe("failover.sealed");
+    const Store& store = context_.store;
+    if (logs_membership_ &&
+        FindCommonPrefix(store.log().history(), action.log.history) < store.log().end().address) {
+      CO_RETURN_IF_ERROR(
+          co_await metadata_.ConfirmReservation(machine_.reserved_record().reservations.back()));
+    }
+    if (action.log.end != store.log().end()) {
+      CO_RETURN_IF_ERROR(co_await FetchLog(context_, machine_.seal_request().epoch,
+                                           action.source.GetPeerAddress(), action.log));
+    }
+    if (const auto& failure = store.failure()) co_return std::unexpected(*failure);
     co_return {};
   }
+
+  Task<Status> Perform(Machine::ReportRollback action) {
+    context_.runtime.ReachProbe("failover.rollback_detected");
+    CO_RETURN_IF_ERROR(co_await metadata_.ReportRollback(std::move(action.membership)));
+    co_return MakeError(ErrorCode::kConflict, "etcd has lost writes: {}", action.evidence);
+  }
+
+  static Task<Status> Perform(Error error) { co_return std::unexpected(std::move(error)); }
 
   RoleManager& role_manager_;
   CopyContext& context_;
   ShardMetadata& metadata_;
-  CopyId self_;
-  ElectionKind kind_;
   Versioned<ShardRecord> base_;
   bool logs_membership_;
-  Epoch epoch_;
-  uint64_t election_id_ = 0;
-  ShardRecord reserved_;
-  std::map<CopyId, SealReply> seal_replies_;
+  ElectionMachine machine_;
+  Notifier has_result_;
+  MonotonicTime lease_start_time_;
 };
 
 Task<Result<PollReply>> PollMember(CopyContext& context, const Member& member, Duration timeout) {
@@ -285,8 +226,7 @@ Task<Result<ElectionKind>> SelectTakeoverKind(RoleManager& role_manager, Duratio
   const auto reply = co_await PollMember(context, *primary, timeout);
   if (reply) co_return ElectionKind::kTakeover;
   if (!IsLearnerCandidate(record, context.self.copy) &&
-      co_await CanElectWithoutPrimary(context, record,
-                                      role_manager.has_caught_up_since_restart())) {
+      co_await CanElectWithoutPrimary(context, record, role_manager.is_trusted())) {
     co_return ElectionKind::kTakeoverWithoutPrimary;
   }
   co_return MakeError(ErrorCode::kUnavailable,
@@ -295,7 +235,17 @@ Task<Result<ElectionKind>> SelectTakeoverKind(RoleManager& role_manager, Duratio
 }
 
 Task<Status> RunElection(RoleManager& role_manager, ElectionKind kind) {
-  Election election(role_manager, kind);
+  CopyContext& context = role_manager.context();
+  CO_ASSIGN_OR_RETURN(PromiseReply promise, role_manager.DescribePromise());
+  if (const Primary* primary = role_manager.primary()) {
+    promise.promise = std::max(promise.promise, primary->latest_member_promise());
+  }
+  Election election(role_manager, kind,
+                    {.copy = context.self.copy,
+                     .is_trusted = role_manager.is_trusted(),
+                     .promise = std::move(promise),
+                     .logs_membership = role_manager.metadata().IsMembershipLogged(),
+                     .random_bits = context.runtime.GetRandom()});
   co_return co_await election.Run();
 }
 

@@ -1,17 +1,11 @@
-// One attempt to become primary: pre-vote, reserve, seal, recover, activate (Vertical Paxos).
+// One attempt to become primary: pre-vote, seal, recover and activate. It performs the actions of
+// an ElectionMachine.
 #pragma once
 
+#include "cluster/election/election_machine.h"
 #include "cluster/election/role_manager.h"
 
 namespace pinkv {
-
-enum class ElectionKind {
-  kFailover,  // The primary is suspected. A pre-vote comes first.
-  kTakeover,  // The primary is alive. It is sealed first, so that its writes in flight commit.
-  // The primary is alive, but answers no new connection. It would supersede a reservation that
-  // waited for its seal.
-  kTakeoverWithoutPrimary,
-};
 
 // Opens the connections that a takeover uses while clients wait. Returns when those to the primary
 // are open; the others continue in `scope`.

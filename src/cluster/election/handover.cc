@@ -161,8 +161,10 @@ Task<> RequestTakeovers(CopyContext& context, const ShardMetadata& metadata, Pri
     const ClusterView& view = *context.cluster.view();
     const bool is_lost = view.HasNodeFlag(context.self.node, &NodeRecord::is_lost);
     // A voter that is no suitable successor still counts towards a complete shard.
-    const bool should_leave = is_lost || lacks_etcd ||
-                              IsHandoverDue(metadata.record(), metadata.placement(), health, view);
+    const bool should_leave =
+        is_lost || lacks_etcd ||
+        (metadata.record().epoch == primary.epoch() &&
+         IsHandoverDue(metadata.record(), metadata.placement(), health, view));
     const Member* learner = nullptr;
     if (!must_leave) {
       for (const CopyId copy : context.wrong_clocks) health.erase(copy);

@@ -14,6 +14,8 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kChangeTimeout = 2 * kCaughtUpLag;
+// Other nodes learn of a new primary from its activation, which follows its late reservation.
+constexpr Duration kActivationCheckInterval = 2ms;
 
 std::string DescribeMembers(const ShardRecord& record) {
   std::vector<std::string> names;
@@ -27,10 +29,12 @@ std::string DescribeMembers(const ShardRecord& record) {
 }  // namespace
 
 MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metadata,
-                                     Primary& primary, HandoverState& handover)
+                                     Primary& primary, HandoverState& handover,
+                                     SealedMembers sealed)
     : context_(context),
       metadata_(metadata),
       primary_(primary),
+      sealed_(std::move(sealed)),
       start_time_(context.runtime.Now()),
       version_(GetVersion(metadata.record())),
       scope_(context.runtime) {
@@ -40,7 +44,11 @@ MembershipManager::MembershipManager(CopyContext& context, ShardMetadata& metada
 
 Task<> MembershipManager::ReconcileMembers() {
   while (true) {
-    co_await context_.runtime.SleepUntil(GetNextHeartbeatTime(context_.runtime.Now()));
+    const MonotonicTime now = context_.runtime.Now();
+    const bool is_starting =
+        version_.epoch < primary_.epoch() && now - start_time_ < kHeartbeatInterval;
+    co_await context_.runtime.SleepUntil(is_starting ? now + kActivationCheckInterval
+                                                     : GetNextHeartbeatTime(now));
     if (!PlanChange()) continue;
     if (const Status status = co_await ChangeMembers(); !status) {
       LogWarning("{}: cannot change the members: {}", context_.GetName(), status.error());
@@ -52,13 +60,15 @@ Task<> MembershipManager::ReconcileMembers() {
 std::optional<ShardRecord> MembershipManager::PlanChange() const {
   const ShardRecord& record = metadata_.record();
   // An etcd that has lost writes may show an earlier version, or another primary of this epoch.
-  if (record.epoch != primary_.epoch() || record.reserved_epoch != primary_.epoch() ||
-      record.primary != context_.self.copy || GetVersion(record) < version_) {
+  const bool is_active = record.epoch == primary_.epoch();
+  if (record.reserved_epoch != primary_.epoch() || GetVersion(record) < version_ ||
+      (is_active ? record.primary : record.reserved_by) != context_.self.copy) {
     return {};
   }
   if (uncertain_change_) {
     return RebaseChange(uncertain_change_->base, uncertain_change_->next, record);
   }
+  if (!is_active) return PlanActivation();
   const ClusterView& view = *context_.cluster.view();
   const MemberHealthMap health = primary_.GetMemberHealth();
   ShardRecord next = PlanMembershipChange(record, metadata_.placement(), health, view);
@@ -77,6 +87,23 @@ std::optional<ShardRecord> MembershipManager::PlanChange() const {
   if ((next == record && !has_pending_log_record_) || !CheckQuorum(record, connected_copies)) {
     return {};
   }
+  return MakeLoggedRecord(record, std::move(next));
+}
+
+// It demotes the previous primary if that has not been heard, and promotes no learner.
+std::optional<ShardRecord> MembershipManager::PlanActivation() const {
+  const ShardRecord& record = metadata_.record();
+  std::set<CopyId> holders = primary_.ListReplicasWithEpochRecord();
+  std::erase_if(holders, [&](CopyId copy) { return IsLearnerCandidate(record, copy); });
+  if (holders.empty() || !CheckQuorum(record, primary_.ListConnectedCopies())) return {};
+  ShardRecord next =
+      MakeActivatedRecord(record, primary_.epoch(), context_.self.copy, sealed_, holders);
+  const ClusterView& view = *context_.cluster.view();
+  if (ReducesVotersToOneHost(view, metadata_.placement(), record, next)) {
+    next.members = record.members;
+  }
+  next.witness = ChooseWitness(record, next, /*health=*/{});
+  next.node_count = CountClusterNodes(view);
   return MakeLoggedRecord(record, std::move(next));
 }
 
@@ -115,11 +142,12 @@ Task<Status> MembershipManager::ChangeMembers() {
   if (status) {
     uncertain_change_.reset();
     has_pending_log_record_ = false;
+    const bool is_activation = version_.epoch < change.next.epoch;
     version_ = GetVersion(change.next);
     primary_.SetPendingRemoteVoters({});
     primary_.SetCountedVoters(GetReplicaVoters(change.next));
     LogInfo("{}: the members are {}", context_.GetName(), DescribeMembers(change.next));
-    context_.runtime.ReachProbe("membership.changed");
+    context_.runtime.ReachProbe(is_activation ? "failover.activated" : "membership.changed");
   } else if (!uncertain_change_) {
     primary_.SetPendingRemoteVoters({});
     primary_.SetCountedVoters(previous_voters);

@@ -18,9 +18,10 @@ namespace pinkv {
 
 class MembershipManager {
  public:
-  // `primary` is activated.
+  // `primary` is activated. If etcd does not have its epoch as active, that is the first change.
+  // `sealed` are the members that took part in its election.
   MembershipManager(CopyContext& context, ShardMetadata& metadata, Primary& primary,
-                    HandoverState& handover);
+                    HandoverState& handover, SealedMembers sealed);
 
  private:
   struct Change {
@@ -31,6 +32,7 @@ class MembershipManager {
   Task<> ReconcileMembers();
   // Nullopt if the record needs no change, or if no quorum could log one now.
   std::optional<ShardRecord> PlanChange() const;
+  std::optional<ShardRecord> PlanActivation() const;
   bool RemovesMemberTooEarly(const ShardRecord& next) const;
   Task<Status> ChangeMembers();
   // Stops counting the voters that `change` demotes, and waits until etcd may get it.
@@ -44,6 +46,7 @@ class MembershipManager {
   CopyContext& context_;
   ShardMetadata& metadata_;
   Primary& primary_;
+  SealedMembers sealed_;
   MonotonicTime start_time_;
   MembershipVersion version_;  // Of the last swap that is known to have succeeded.
   std::optional<Change> uncertain_change_;

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "cluster/election/election.h"
 #include "cluster/election/primary_load_graph.h"
+#include "cluster/election/promise_survey.h"
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/recovery_fence.h"
@@ -25,6 +26,8 @@ constexpr Duration kReservationTimeout = 1s;
 constexpr Duration kOutdatedGracePeriod = 2s;
 constexpr Duration kRoleTransferTimeout = 5s;
 constexpr Duration kTakeoverPreparationTimeout = 50ms;
+// Clients would wait about as long for the activation.
+constexpr Duration kTakeoverEtcdTimeout = 200ms;
 // A link that is always slow must not prevent a handover.
 constexpr int kMaxTakeoverRefusals = 5;
 
@@ -47,10 +50,13 @@ Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context)
 Replicator::Replicator(CopyContext& context)
     : context_(context),
       role_manager_(std::make_unique<RoleManager>(context)),
-      last_error_("waiting for etcd"),
+      registration_status_(MakeError(ErrorCode::kUnavailable, "waiting for etcd")),
       scope_(context.runtime) {
   scope_.Spawn(WatchClusterView());
   scope_.Spawn(MaintainRegistration());
+  scope_.Spawn(RestorePromise());
+  scope_.Spawn(context_.peers.Serve(PeerService::kMembership,
+                                    std::bind_front(&Replicator::AnswerMembershipRequest, this)));
 }
 
 Replicator::~Replicator() = default;
@@ -154,9 +160,13 @@ Task<Status> Replicator::TransferPrimaryRole() {
   if (role_manager_->primary() == nullptr && !role_manager_->is_electing()) co_return {};
   // The successor may need this copy until it is activated, and clients until they are redirected.
   // A provisional successor reports itself as activated, but counts only this copy.
+  const auto is_successor_provisional = [&] {
+    const Replica* replica = role_manager_->replica();
+    return role_manager_->metadata().record().epoch < epoch() &&
+           (replica == nullptr || !replica->is_election_unreserved());
+  };
   const MonotonicTime deadline = context_.runtime.Now() + kRoleTransferTimeout;
-  while (FindPrimary() == nullptr || role_manager_->is_electing() ||
-         role_manager_->metadata().record().epoch < epoch() ||
+  while (FindPrimary() == nullptr || role_manager_->is_electing() || is_successor_provisional() ||
          role_manager_->barriers().has_waiters()) {
     co_await role_changed().WaitFor(kHeartbeatInterval);
     if (context_.runtime.Now() >= deadline) {
@@ -180,17 +190,18 @@ bool Replicator::IsReplicaMemoryFull(CopyId copy) const {
 }
 
 ReplicationStatus Replicator::GetStatus() const {
-  ReplicationStatus status{
-      .role = role(),
-      .epoch = epoch(),
-      .promised_epoch = role_manager_->promised_epoch(),
-      .commit_waits = role_manager_->barriers().wait_times(),
-      .has_caught_up_since_restart = role_manager_->has_caught_up_since_restart()};
+  ReplicationStatus status{.role = role(),
+                           .epoch = epoch(),
+                           .promised_epoch = role_manager_->promised_epoch(),
+                           .commit_waits = role_manager_->barriers().wait_times(),
+                           .has_caught_up_since_restart = role_manager_->is_trusted()};
   const Primary* primary = role_manager_->primary();
+  status.has_primary_role = primary != nullptr;
   if (primary != nullptr) {
     for (const auto [copy, health] : primary->GetMemberHealth()) {
-      status.replicas.push_back(
-          {copy, health == MemberHealth::kCaughtUp, primary->GetLagBytes(copy)});
+      status.replicas.push_back({copy, health == MemberHealth::kCaughtUp,
+                                 primary->GetLagBytes(copy),
+                                 primary->quorum().FindAck(copy) != nullptr});
     }
   }
   const Replica* replica = role_manager_->replica();
@@ -223,6 +234,9 @@ Task<> Replicator::WatchClusterView() {
   while (true) {
     const Revision revision = role_manager_->metadata().versioned_record().revision;
     role_manager_->metadata().MergeClusterView();
+    // A recovery waits for this, also on a copy that cannot restore its promise.
+    if (!has_restored_promise())
+      role_manager_->RaisePromise(GetFenceEpoch(role_manager_->metadata().record()));
     if (role_manager_->metadata().versioned_record().revision != revision)
       role_changed().NotifyAll();
     co_await context_.cluster.changed().Wait();
@@ -235,12 +249,14 @@ Task<> Replicator::MaintainRegistration() {
     const Result<Registration> registration = co_await RegisterCopy(context_, metadata);
     if (!registration) {
       last_error_ = fmt::format("cannot register in etcd: {}", registration.error());
+      if (!registration_status_) registration_status_.error().message = last_error_;
       const bool is_conflict = registration.error().code == ErrorCode::kConflict;
       co_await context_.runtime.Sleep(AddJitter(context_.runtime, is_conflict ? 5ms : 200ms));
       continue;
     }
     if (*registration == Registration::kRemoved) break;
-    if (!full_sync_) StartParticipating();
+    registration_status_ = {};
+    role_changed().NotifyAll();
     do {
       co_await role_changed().WaitFor(1s);
     } while (IsRegistered(context_, metadata.record()));
@@ -249,23 +265,53 @@ Task<> Replicator::MaintainRegistration() {
   role_changed().NotifyAll();
 }
 
-// The record was read after this process started, so its reserved epoch covers every promise that
-// the copy made before. Only now may the copy answer its peers.
-void Replicator::StartParticipating() {
-  role_manager_->RaisePromise(std::max(role_manager_->metadata().record().reserved_epoch,
-                                       context_.store.log().end().epoch));
+Task<> Replicator::RestorePromise() {
+  PromiseSurvey survey(*role_manager_);
+  const auto wait_for = [&](Notifier& notifier) -> Task<bool> {
+    co_return co_await notifier.WaitFor(kHeartbeatInterval);
+  };
+  MonotonicTime next_report_time = context_.runtime.Now() + kPeerTimeout;
+  std::string logged_error;
+  while (!is_removed_) {
+    const bool is_confirmed = registration_status_.has_value();
+    Result<Epoch> promise = MakeError(ErrorCode::kUnavailable, "it is no member yet");
+    if (is_confirmed || IsRegistered(context_, role_manager_->metadata().record())) {
+      promise = survey.Advance(is_confirmed);
+    }
+    if (promise) {
+      if (!is_confirmed) context_.runtime.ReachProbe("replication.started_unconfirmed");
+      co_return StartParticipating(*promise);
+    }
+    last_error_ = is_confirmed ? promise.error().message
+                               : fmt::format("{}; without etcd, {}", registration_status_.error(),
+                                             promise.error());
+    if (context_.runtime.Now() >= next_report_time) {
+      if (std::exchange(logged_error, last_error_) != last_error_) {
+        LogInfo("{}: does not vote yet: {}", context_.GetName(), last_error_);
+      }
+      if (is_confirmed) (void)co_await survey.ReportRollback();
+      next_report_time = context_.runtime.Now() + kPeerTimeout;
+      continue;
+    }
+    co_await Race(context_.runtime, wait_for(survey.changed()), wait_for(role_changed()));
+  }
+}
+
+// `promise` covers every one that the copy made before its restart. Only now may it vote or follow.
+void Replicator::StartParticipating(Epoch promise) {
+  role_manager_->RaisePromise(promise);
   start_time_ = primary_known_time_ = context_.runtime.Now();
   last_error_ = "waiting for a primary";
   full_sync_ = std::make_unique<FullSync>(context_, role_manager_->metadata());
   scope_.Spawn(context_.peers.Serve(PeerService::kLogStream,
                                     std::bind_front(&Replicator::AcceptLogStream, this)));
-  scope_.Spawn(context_.peers.Serve(PeerService::kMembership,
-                                    std::bind_front(&Replicator::AnswerMembershipRequest, this)));
+  role_changed().NotifyAll();
   scope_.Spawn(DetectFailures());
   scope_.Spawn(SucceedClosedCopies(context_, role_manager_->metadata()));
 }
 
 Task<> Replicator::DetectFailures() {
+  Epoch known_reserved_epoch = role_manager_->metadata().record().reserved_epoch;
   while (true) {
     co_await role_changed().Wait(GetNextCheckTime());
     // Heartbeats that arrived during a pause of this process are read first.
@@ -278,6 +324,12 @@ Task<> Replicator::DetectFailures() {
     role_manager_->RaisePromise(GetFenceEpoch(role_manager_->metadata().record()));
     role_manager_->SampleLogProgress();
     UpdateRedirectTarget();
+    const ShardRecord& record = role_manager_->metadata().record();
+    // A rival vetoes only once it has etcd's reply, which may follow the watch event.
+    if (std::exchange(known_reserved_epoch, record.reserved_epoch) < record.reserved_epoch &&
+        record.reserved_epoch > epoch() && record.reserved_by != context_.self.copy) {
+      next_election_time_ = std::max(next_election_time_, context_.runtime.Now() + kCandidacyDelay);
+    }
     if (role_manager_->is_electing()) continue;
     if (role_manager_->primary() != nullptr) SupervisePrimary();
     if (role_manager_->is_electing() || !role_manager_->SuspectsPrimary() || !IsEligible()) {
@@ -313,6 +365,8 @@ Duration Replicator::ComputeCandidacyDelay() const {
        store.log().end().address - store.applied().address > kMaxUnappliedBytes)) {
     return kPeerTimeout;
   }
+  // It could change no voter, and would soon hand over.
+  if (DoesEtcdFailLocally(context_)) return 2 * kCandidacyDelay;
   if (metadata.record().primary == context_.self.copy) return {};
   const std::string successor = FindPreferredSuccessor(context_.cluster.view(), context_.shard);
   return successor.empty() || successor == context_.self.node ? Duration{} : kCandidacyDelay;
@@ -321,17 +375,22 @@ Duration Replicator::ComputeCandidacyDelay() const {
 void Replicator::SupervisePrimary() {
   const ShardRecord& record = role_manager_->metadata().record();
   const MonotonicTime now = context_.runtime.Now();
+  const Primary& primary = *role_manager_->primary();
   if (context_.store.failure() || record.epoch > epoch()) {
     role_manager_->StepDown();
-  } else if (record.reserved_epoch <= epoch()) {
+  } else if (std::max(record.reserved_epoch, primary.latest_member_promise()) <= epoch()) {
     rival_reservation_time_.reset();
   } else if (!rival_reservation_time_) {
     rival_reservation_time_ = now;
   } else if (now - *rival_reservation_time_ >= kReservationTimeout) {
     // The reservation blocks voter changes, and restarted copies reject this epoch.
     rival_reservation_time_.reset();
+    if (record.reserved_epoch <= epoch() && !primary.HasRecentAck(/*from_counted_voter=*/true)) {
+      // The rival may be serving, so only a pre-vote may depose it.
+      return role_manager_->RaisePromise(primary.latest_member_promise());
+    }
     context_.runtime.ReachProbe("failover.superseding_reservation");
-    role_manager_->StartElection(Elect(ElectionKind::kTakeover));
+    role_manager_->StartElection(Elect(ElectionKind::kTakeoverWithoutEtcd));
   }
 }
 
@@ -387,7 +446,9 @@ Task<> Replicator::AcceptLogStream(std::unique_ptr<PeerConnection> connection) {
   auto open =
       co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<StreamOpen>());
   if (!open) co_return;
-  if (const Status status = role_manager_->Follow(std::move(*open), connection); !status) {
+  if (open->election_id && open->epoch < epoch()) {
+    co_await connection->Reply<StreamAccept>(StreamAccept{.later_promise = epoch()});
+  } else if (const Status status = role_manager_->Follow(std::move(*open), connection); !status) {
     co_await connection->Reply<StreamAccept>(std::unexpected(status.error()));
   }
 }
@@ -396,9 +457,19 @@ Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> conne
   const auto request = co_await WithTimeout(context_.runtime, kPeerTimeout,
                                             connection->Receive<MembershipRequest>());
   if (!request) co_return;
+  if (std::holds_alternative<PromiseRequest>(*request)) {
+    co_await connection->Reply(role_manager_->DescribePromise());
+    co_return;
+  }
+  // After a common restart, the members restore their promises at almost the same time.
+  const MonotonicTime deadline = context_.runtime.Now() + kVetoTimeout;
+  while (!has_restored_promise() && co_await role_changed().Wait(deadline)) {
+  }
   Status status;
-  if (const auto* seal = std::get_if<SealRequest>(&*request)) {
-    co_await connection->Reply(co_await role_manager_->Seal(seal->epoch));
+  if (!has_restored_promise()) {
+    status = MakeError(ErrorCode::kUnavailable, "it has not restored its promise yet");
+  } else if (const auto* seal = std::get_if<SealRequest>(&*request)) {
+    co_await connection->Reply(co_await role_manager_->Seal(*seal));
   } else if (const auto* fetch = std::get_if<FetchLogRequest>(&*request)) {
     status =
         co_await SendLogRange(context_.store, role_manager_->promised_epoch(), *connection, *fetch);
@@ -411,15 +482,26 @@ Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> conne
     status = co_await AcceptTakeover(takeover->epoch);
     if (status) co_await connection->Reply<TakeOverReply>({});
   } else {
-    co_await connection->Reply<PollReply>(role_manager_->AnswerPoll());
+    co_await connection->Reply(role_manager_->AnswerPoll(std::get<PollRequest>(*request)));
   }
   if (!status) co_await connection->Reply<LogChunk>(std::unexpected(status.error()));
+}
+
+Task<Result<bool>> Replicator::RefreshForTakeover() {
+  ShardMetadata& metadata = role_manager_->metadata();
+  if (!AllowsUnreservedElections(metadata.record()) || !IsEligible() ||
+      DoesEtcdFailLocally(context_)) {
+    CO_RETURN_IF_ERROR(co_await metadata.Refresh());
+    co_return true;
+  }
+  co_return (co_await WithTimeout(context_.runtime, kTakeoverEtcdTimeout, metadata.Refresh()))
+      .has_value();
 }
 
 // Until the election starts, a refusal costs clients nothing.
 Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
   context_.store.context().scheduler.PauseTransfers(context_.runtime, kHandoverTransferPause);
-  CO_RETURN_IF_ERROR(co_await role_manager_->metadata().Refresh());
+  CO_ASSIGN_OR_RETURN(const bool has_etcd, co_await RefreshForTakeover());
   CO_RETURN_IF_ERROR(CheckTakeover(epoch));
   const Status prepared = co_await WithTimeout(context_.runtime, kTakeoverPreparationTimeout,
                                                PrepareTakeover(*role_manager_, scope_));
@@ -432,13 +514,14 @@ Task<Status> Replicator::AcceptTakeover(Epoch epoch) {
                       co_await SelectTakeoverKind(*role_manager_, kReservationTimeout));
   CO_RETURN_IF_ERROR(CheckTakeover(epoch));
   refused_takeover_count_ = 0;
-  role_manager_->StartElection(Elect(kind));
+  const bool avoids_etcd = !has_etcd && kind == ElectionKind::kTakeover;
+  role_manager_->StartElection(Elect(avoids_etcd ? ElectionKind::kTakeoverWithoutEtcd : kind));
   co_return {};
 }
 
 Status Replicator::CheckTakeover(Epoch epoch) const {
   if (epoch == role_manager_->promised_epoch() &&
-      epoch == role_manager_->metadata().record().reserved_epoch && !role_manager_->is_electing() &&
+      epoch >= role_manager_->metadata().record().reserved_epoch && !role_manager_->is_electing() &&
       (IsEligible() || (CanBecomePrimary() && IsReplacingPrimary()))) {
     return {};
   }

@@ -24,6 +24,7 @@ struct ReplicationStatus {
     CopyId copy;
     bool is_caught_up = false;  // Connected, complete, trusted and near the end of the log.
     uint64_t lag_bytes = 0;
+    bool is_connected = false;  // And complete.
   };
 
   ServingRole role = ServingRole::kNone;
@@ -34,6 +35,7 @@ struct ReplicationStatus {
   LatencyHistogram commit_waits;
   bool has_caught_up_since_restart = false;  // It has caught up since its last restart.
   bool follows_primary = false;              // One that is activated and not silent.
+  bool has_primary_role = false;             // Even if it cannot serve.
   std::optional<VoterConfiguration> pending_configuration{};  // Its log has it, but not etcd.
 };
 
@@ -43,13 +45,15 @@ enum class ElectionKind;
 
 class Replicator {
  public:
-  // A new copy joins its shard by itself. Until etcd has answered, the copy serves nobody.
+  // A new copy joins its shard by itself. It serves nobody until it has restored its promise.
   static Task<Result<std::unique_ptr<Replicator>>> Open(CopyContext& context);
   ~Replicator();
 
   ServingRole role() const;
   // The epoch in which it is primary or follows one.
   Epoch epoch() const;
+  // Once that is true, epoch() is at least every promise that the copy has ever made.
+  bool has_restored_promise() const { return full_sync_ != nullptr; }
   // Another copy that is known to serve as primary now; null during a failover or a handover.
   const Member* FindPrimary() const;
   // FindPrimary(), or after kReadIndexTimeout without one, the other copy that etcd names as
@@ -103,7 +107,8 @@ class Replicator {
   explicit Replicator(CopyContext& context);
 
   Task<> MaintainRegistration();
-  void StartParticipating();
+  Task<> RestorePromise();
+  void StartParticipating(Epoch promise);
   Task<> WatchClusterView();
   Task<> DetectFailures();
   MonotonicTime GetNextCheckTime() const;
@@ -120,11 +125,13 @@ class Replicator {
   Task<> AcceptLogStream(std::unique_ptr<PeerConnection> connection);
   Task<> AnswerMembershipRequest(std::unique_ptr<PeerConnection> connection);
   Task<Status> AcceptTakeover(Epoch epoch);
+  // Reads the records for a takeover. Returns false if it should do without etcd.
+  Task<Result<bool>> RefreshForTakeover();
   Status CheckTakeover(Epoch epoch) const;
 
   CopyContext& context_;
   std::unique_ptr<RoleManager> role_manager_;
-  std::unique_ptr<FullSync> full_sync_;  // Null until the copy has registered.
+  std::unique_ptr<FullSync> full_sync_;  // Null until the copy has restored its promise.
   MonotonicTime start_time_;
   MonotonicTime next_election_time_;
   std::optional<MonotonicTime> suspicion_time_;  // Since when it has been a possible candidate.
@@ -134,6 +141,7 @@ class Replicator {
   bool redirects_to_recorded_primary_ = false;
   int refused_takeover_count_ = 0;  // Since the last accepted one.
   std::string last_error_;
+  Status registration_status_;  // Of the last attempt, until one has succeeded.
   bool is_removed_ = false;
   TaskScope scope_;
 };

@@ -13,16 +13,17 @@ RoleManager::RoleManager(CopyContext& context)
       metadata_(context),
       barriers_(context.runtime, context.store),
       role_changed_(context.runtime),
-      lease_scope_(context.runtime),
+      primary_scope_(context.runtime),
       election_scope_(context.runtime) {}
 
 void RoleManager::RaisePromise(Epoch epoch) {
   if (epoch <= promised_epoch_) return;
   promised_epoch_ = epoch;
+  promised_election_id_.reset();
   // The candidate that was refused has lost its seal, and the next seal may need this copy.
   standing_.refusal_time.reset();
   standing_.is_outdated = false;
-  if (reserved_epoch_ < epoch) election_scope_.CancelAll();
+  if (candidacy_.epoch < epoch) election_scope_.CancelAll();
   StepDown();
   ReplaceReplica(nullptr);
 }
@@ -63,23 +64,64 @@ Task<> RoleManager::DrainPrimary(Epoch next_epoch) {
   }
 }
 
-Task<Result<SealReply>> RoleManager::Seal(Epoch epoch) {
-  co_await DrainPrimary(epoch);
-  CO_RETURN_IF_ERROR(CheckEpoch(epoch));
-  if (primary_) successor_deadline_ = context_.runtime.Now() + kPeerTimeout;
+// A candidate takes back its own vote for a rival with a higher id, so that one of two wins.
+Status RoleManager::CheckVote(const SealRequest& request) const {
+  RETURN_IF_ERROR(CheckEpoch(request.epoch));
+  const Epoch fence_epoch = GetFenceEpoch(metadata_.record());
+  if (fence_epoch > request.unreserved_base_epoch.value_or(fence_epoch)) {
+    return MakeError(ErrorCode::kConflict, "{} knows of the recovery of epoch {}",
+                     context_.self.node, fence_epoch);
+  }
+  if (request.epoch > promised_epoch_ || !request.election_id ||
+      request.election_id == promised_election_id_) {
+    return {};
+  }
+  const bool has_own_vote = promised_election_id_ &&
+                            promised_election_id_ == candidacy_.election_id &&
+                            context_.store.log().end().epoch < request.epoch;
+  if (has_own_vote && request.election_id > promised_election_id_) return {};
+  return MakeError(ErrorCode::kConflict, "{} may have promised epoch {} to another candidate",
+                   context_.self.node, request.epoch);
+}
+
+void RoleManager::RecordVote(Epoch epoch, std::optional<uint64_t> election_id) {
+  if (epoch == candidacy_.epoch && candidacy_.election_id && election_id &&
+      election_id != candidacy_.election_id) {
+    context_.runtime.ReachProbe("failover.yielded");
+    election_scope_.CancelAll();
+    candidacy_ = {};
+  }
   RaisePromise(epoch);
-  if (epoch != reserved_epoch_) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
+  promised_election_id_ = election_id;
+}
+
+Task<Result<SealReply>> RoleManager::Seal(SealRequest request) {
+  const Epoch epoch = request.epoch;
+  CO_RETURN_IF_ERROR(CheckVote(request));
+  co_await DrainPrimary(epoch);
+  CO_RETURN_IF_ERROR(CheckVote(request));
+  if (primary_) successor_deadline_ = context_.runtime.Now() + kPeerTimeout;
+  RecordVote(epoch, request.election_id);
+  if (epoch != candidacy_.epoch) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
   context_.runtime.ReachProbe("failover.promised");
   co_await context_.store.WaitForLogMutations();
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
   CO_ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
-  co_return SealReply{standing_.has_caught_up_since_restart, context_.store.log().end(),
-                      context_.store.log().history(), std::move(membership)};
+  co_return SealReply{is_trusted(), context_.store.log().end(), context_.store.log().history(),
+                      std::move(membership)};
+}
+
+// A candidate for a handover seals itself only after the primary.
+Result<PromiseReply> RoleManager::DescribePromise() const {
+  ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
+  return PromiseReply{std::max({promised_epoch_, candidacy_.epoch, context_.store.log().end().epoch,
+                                GetFenceEpoch(metadata_.record())}),
+                      std::move(membership)};
 }
 
 Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {
   RETURN_IF_ERROR(CheckEpoch(open.epoch));
-  if (open.epoch == reserved_epoch_) {
+  if (open.epoch == candidacy_.epoch && !(candidacy_.election_id && open.election_id)) {
     return MakeError(ErrorCode::kConflict, "epoch {} is reserved by {}", open.epoch,
                      context_.self.node);
   }
@@ -89,7 +131,7 @@ Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& con
     return MakeError(ErrorCode::kConflict, "the log on {} has epoch {} from another election",
                      context_.self.node, open.epoch);
   }
-  RaisePromise(open.epoch);
+  RecordVote(open.epoch, open.election_id);
   candidate_deadline_ = {};
   is_primary_failure_confirmed_ = false;
   ReplaceReplica(std::make_unique<Replica>(context_, metadata_, standing_, role_changed_,
@@ -142,15 +184,23 @@ bool RoleManager::SuspectsPrimary() {
   return !replica_ || !replica_->is_connected() || replica_->MeasureSilence() >= kSuspicionTimeout;
 }
 
-PollReply RoleManager::AnswerPoll() {
+Result<PollReply> RoleManager::AnswerPoll(PollRequest request) {
+  PollReply reply = CastPreVote();
+  if (request.needs_promise) {
+    ASSIGN_OR_RETURN(reply.promise, DescribePromise());
+  }
+  return reply;
+}
+
+PollReply RoleManager::CastPreVote() {
   if (context_.store.failure()) return {Vote::kDeny, false};
   if (primary_) {
     const bool is_healthy = primary_->HasRecentAck(primary_->is_activated());
-    return {is_healthy ? Vote::kVeto : Vote::kGrant, standing_.has_caught_up_since_restart};
+    return {is_healthy ? Vote::kVeto : Vote::kGrant, is_trusted()};
   }
-  if (is_electing() && reserved_epoch_ == promised_epoch_ &&
-      reserved_epoch_ > metadata_.record().epoch) {
-    return {Vote::kVeto, standing_.has_caught_up_since_restart};
+  if (is_electing() && candidacy_.epoch == promised_epoch_ &&
+      candidacy_.epoch > metadata_.record().epoch) {
+    return {Vote::kVeto, is_trusted()};
   }
   // The threshold is lower than the poller's, because the last heartbeats arrived at other times.
   const bool has_recent_heartbeat =
@@ -158,9 +208,8 @@ PollReply RoleManager::AnswerPoll() {
       replica_->MeasureSilence() < kSuspicionTimeout - 2 * kHeartbeatInterval;
   // Sealing a primary closes its log streams, which must not start a rival election.
   const bool awaits_candidate = context_.runtime.Now() < candidate_deadline_;
-  if (!has_recent_heartbeat && !awaits_candidate)
-    return {Vote::kGrant, standing_.has_caught_up_since_restart};
-  // Only ShouldPauseCatchUp reads the flag of a denial.
+  if (!has_recent_heartbeat && !awaits_candidate) return {Vote::kGrant, is_trusted()};
+  // ShouldPauseCatchUp and a handover without etcd read the flag of a denial.
   return {Vote::kDeny, standing_.has_caught_up_since_restart && !standing_.is_stalled};
 }
 
@@ -169,32 +218,34 @@ void RoleManager::StartElection(Task<> election) {
   election_scope_.Spawn(std::move(election));
 }
 
-void RoleManager::RecordReservation(Epoch epoch, MonotonicTime request_time) {
-  reserved_epoch_ = epoch;
-  reservation_time_ = request_time;
+void RoleManager::BeginCandidacy(const SealRequest& request, MonotonicTime lease_start_time) {
+  candidacy_ = request;
+  lease_start_time_ = lease_start_time;
 }
 
 // The candidate holds the highest log of a complete seal, and with it every committed record.
 Primary& RoleManager::BecomePrimary(const std::optional<LoggedMembership>& membership) {
-  PINKV_CHECK(reserved_epoch_ == promised_epoch_ && !primary_ && !replica_);
+  PINKV_CHECK(candidacy_.epoch == promised_epoch_ && !primary_ && !replica_);
   standing_.has_caught_up_since_restart = true;
   primary_ = std::make_unique<Primary>(context_, metadata_, barriers_, role_changed_,
                                        promised_epoch_, membership);
-  primary_->ExtendLease(reservation_time_ + kServingLeaseDuration);
-  lease_scope_.Spawn(RenewServingLease(context_, metadata_, *primary_));
+  primary_->ExtendLease(lease_start_time_ + kServingLeaseDuration);
+  primary_scope_.Spawn(
+      RenewServingLease(context_, metadata_, *primary_, candidacy_.unreserved_base_epoch));
   return *primary_;
 }
 
-void RoleManager::ActivatePrimary(std::set<CopyId> voters) {
+void RoleManager::ActivatePrimary(std::set<CopyId> voters, SealedMembers sealed) {
   primary_->Activate(std::move(voters));
-  membership_ = std::make_unique<MembershipManager>(context_, metadata_, *primary_, handover_);
+  membership_ = std::make_unique<MembershipManager>(context_, metadata_, *primary_, handover_,
+                                                    std::move(sealed));
 }
 
 void RoleManager::StepDown() {
   if (membership_)
     LogInfo("{}: no longer primary of epoch {}", context_.GetName(), primary_->epoch());
   membership_.reset();
-  lease_scope_.CancelAll();
+  primary_scope_.CancelAll();
   primary_.reset();
 }
 

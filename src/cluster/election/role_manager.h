@@ -4,8 +4,8 @@
 //   - The primary and the replica, if any, belong to the promised epoch, and at most one exists.
 //   - Raising the promise ends every activity of a lower epoch before the call returns.
 //
-// The promise is not stored: a starting copy adopts etcd's reserved epoch, which is at least any
-// promise that it made before. See journal/volatile-promise.md.
+// The promise is not stored: a starting copy restores it from the other members and from etcd. See
+// promise_survey.h and journal/volatile-promise.md.
 #pragma once
 
 #include <memory>
@@ -28,6 +28,8 @@ class RoleManager {
   const Epoch& promised_epoch() const { return promised_epoch_; }
   // False from a restart until the copy holds everything that it may have acknowledged before.
   bool has_caught_up_since_restart() const { return standing_.has_caught_up_since_restart; }
+  // Whether its log has all that, and so can stand for it in a seal.
+  bool is_trusted() const { return has_caught_up_since_restart() || context_.promise_at_stop; }
   bool is_refusing_log() const { return standing_.refusal_time.has_value(); }
   bool is_outdated() const { return standing_.is_outdated; }
   bool is_log_stalled() const { return standing_.is_stalled; }
@@ -43,8 +45,9 @@ class RoleManager {
   // Rejects lower epochs from now on. Has no effect if the promise is already that high.
   void RaisePromise(Epoch epoch);
   // Lets a primary finish its outstanding replies, raises the promise and reports the log. Fails
-  // with kConflict if the promise is higher.
-  Task<Result<SealReply>> Seal(Epoch epoch);
+  // with kConflict if the promise is higher, or if the copy has voted for a rival in that epoch.
+  Task<Result<SealReply>> Seal(SealRequest request);
+  Result<PromiseReply> DescribePromise() const;
   // Replaces the current role by a replica. Fails with kConflict if the promise is higher, or if
   // the log has that epoch from another election.
   Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
@@ -55,7 +58,7 @@ class RoleManager {
   bool IsAwaitingLogStream() const;
   // True if neither a primary nor a candidate has been heard recently.
   bool SuspectsPrimary();
-  PollReply AnswerPoll();
+  Result<PollReply> AnswerPoll(PollRequest request);
   // Whether another member agreed in this copy's last poll that the primary has failed.
   bool is_primary_failure_confirmed() const { return is_primary_failure_confirmed_; }
   void set_suspicion_shared(bool is_shared) { is_primary_failure_confirmed_ = is_shared; }
@@ -64,15 +67,22 @@ class RoleManager {
   void StartElection(Task<> election);
   bool is_electing() const { return !election_scope_.empty(); }
   // The steps of that election, in order.
-  void RecordReservation(Epoch epoch, MonotonicTime request_time);
+  void BeginCandidacy(const SealRequest& request, MonotonicTime lease_start_time);
   Primary& BecomePrimary(const std::optional<LoggedMembership>& membership);
-  void ActivatePrimary(std::set<CopyId> voters);
+  // `sealed` lets an epoch that etcd has not activated demote the previous primary later.
+  void ActivatePrimary(std::set<CopyId> voters, SealedMembers sealed);
+  // Runs `task` until the copy ceases to be the primary.
+  void RunWhilePrimary(Task<> task) { primary_scope_.Spawn(std::move(task)); }
 
   // Ends the role as primary, if held.
   void StepDown();
 
  private:
   Status CheckEpoch(Epoch epoch) const;
+  Status CheckVote(const SealRequest& request) const;
+  // Promises `epoch` to that election, and ends a rival one of this copy.
+  void RecordVote(Epoch epoch, std::optional<uint64_t> election_id);
+  PollReply CastPreVote();
   Task<> DrainPrimary(Epoch next_epoch);
   void ReplaceReplica(std::unique_ptr<Replica> replica);
 
@@ -81,9 +91,10 @@ class RoleManager {
   ReplyBarriers barriers_;
   Notifier role_changed_;
   Epoch promised_epoch_;
-  Epoch reserved_epoch_;              // This copy's newest reservation.
+  std::optional<uint64_t> promised_election_id_;  // Unset for a promise that it has only adopted.
+  SealRequest candidacy_;                         // This copy's newest.
   MonotonicTime candidate_deadline_;  // Until then, the copy expects its sealer's log stream.
-  MonotonicTime reservation_time_;
+  MonotonicTime lease_start_time_;
   MonotonicTime successor_deadline_;
   ReplicaLogState standing_;
   LogAddress sampled_durable_address_;
@@ -95,7 +106,7 @@ class RoleManager {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<MembershipManager> membership_;
-  TaskScope lease_scope_;
+  TaskScope primary_scope_;
   TaskScope election_scope_;
 };
 

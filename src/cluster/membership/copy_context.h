@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -27,6 +28,8 @@ struct CopyContext {
   // The members, perhaps including this one, whose clocks other machines contradict.
   std::set<CopyId> wrong_clocks;
   uint64_t sync_group_bytes = 0;  // See NodeOptions.
+  // The last promise of the node's previous copy of the shard, if this process has closed that.
+  std::optional<Epoch> inherited_promise{};
   // Set once the disk is proven to be that of an orderly stop of a trusted copy, with this promise.
   std::optional<Epoch> promise_at_stop{};
 

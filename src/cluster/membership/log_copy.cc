@@ -61,7 +61,10 @@ Task<Status> FetchLog(CopyContext& context, Epoch epoch, PeerAddress source, Sea
                         "the log to fetch has no history before address {}",
                         reported.history.GetFirstAddress());
   }
-  if (common < store.log().end().address) CO_RETURN_IF_ERROR(co_await store.TruncateTail(common));
+  if (common < store.log().end().address) {
+    context.runtime.ReachProbe("replication.truncate_tail");
+    CO_RETURN_IF_ERROR(co_await store.TruncateTail(common));
+  }
   context.runtime.ReachProbe("failover.fetching_log");
 
   CO_ASSIGN_OR_RETURN(

@@ -9,6 +9,7 @@ namespace {
 
 // A shard that cannot activate an epoch reserves a new one about every second.
 constexpr size_t kMaxReservationCount = 64;
+constexpr uint64_t kUnreservedElectionBit = uint64_t{1} << 63;
 
 template <typename Record>
 VoterConfiguration MakeConfiguration(const Record& record) {
@@ -49,7 +50,8 @@ uint64_t FindElectionId(const ShardRecord& record, Epoch epoch) {
 bool IsElectionKnown(const ShardRecord& record, const LoggedMembership& membership) {
   const bool is_dropped = record.reservations.size() >= kMaxReservationCount &&
                           membership.epoch < record.reservations.front().epoch;
-  return is_dropped || membership.election_id == FindElectionId(record, membership.epoch);
+  return is_dropped || IsUnreservedElection(membership.election_id) ||
+         membership.election_id == FindElectionId(record, membership.epoch);
 }
 
 Status CheckSealAndQuorum(const ShardRecord& record, const SealedMembers& sealed) {
@@ -69,6 +71,14 @@ VoterConfiguration GetConfiguration(const ShardRecord& record) { return MakeConf
 
 VoterConfiguration GetConfiguration(const LoggedMembership& membership) {
   return MakeConfiguration(membership);
+}
+
+uint64_t MakeElectionId(uint64_t random_bits, bool is_reserved) {
+  return (random_bits & ~kUnreservedElectionBit) | 1 | (is_reserved ? 0 : kUnreservedElectionBit);
+}
+
+bool IsUnreservedElection(uint64_t election_id) {
+  return (election_id & kUnreservedElectionBit) != 0;
 }
 
 ShardRecord MakeReservedRecord(ShardRecord record, Epoch epoch, CopyId candidate,

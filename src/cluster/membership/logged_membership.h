@@ -51,6 +51,10 @@ MembershipVersion GetVersion(const ShardRecord& record);
 VoterConfiguration GetConfiguration(const ShardRecord& record);
 VoterConfiguration GetConfiguration(const LoggedMembership& membership);
 
+// An election's id is never 0, and tells whether the election began with a reservation.
+uint64_t MakeElectionId(uint64_t random_bits, bool is_reserved);
+bool IsUnreservedElection(uint64_t election_id);
+
 // Adds the reservation of `epoch` by `candidate`. `election_id` is random, or 0 below level 5.
 ShardRecord MakeReservedRecord(ShardRecord record, Epoch epoch, CopyId candidate,
                                uint64_t election_id);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/trimmed_encoding.h"
-#include "cluster/membership/logged_membership.h"
+#include "cluster/membership/unreserved_election.h"
 #include "storage/store/store.h"
 
 namespace pinkv {
@@ -25,6 +25,8 @@ struct StreamOpen {
 struct StreamAccept {
   std::optional<EpochHistory> history;  // Absent if the replica has no log.
   std::optional<bool> accepts_relay{};  // True or unset. Requires format level 5.
+  // Refuses a stream that has an `election_id`, because the replica has promised this later epoch.
+  std::optional<Epoch> later_promise{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<1>(output, *this); }
 };
@@ -83,7 +85,11 @@ struct StreamAck {
 // ---- PeerService::kMembership. One request per connection.
 
 // Pre-vote: changes nothing.
-struct PollRequest {};
+struct PollRequest {
+  std::optional<bool> needs_promise{};  // True or unset. Requires format level 5.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<0>(output, *this); }
+};
 
 enum class Vote : uint8_t {
   kGrant,
@@ -94,10 +100,20 @@ enum class Vote : uint8_t {
 struct PollReply {
   Vote vote = Vote::kDeny;
   bool has_caught_up_since_restart = false;
+  std::optional<PromiseReply> promise{};  // If the request needs it.
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };
 
+// The optional fields require format level 5.
 struct SealRequest {
   Epoch epoch;
+  // If set, the member refuses if it has promised `epoch` to another election.
+  std::optional<uint64_t> election_id{};
+  // The active epoch as an unreserved candidate knows it. A later recovery fences that candidate.
+  std::optional<Epoch> unreserved_base_epoch{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<1>(output, *this); }
 };
 
 struct SealReply {
@@ -141,7 +157,11 @@ struct SlotSizeReply {
   uint64_t lease_limit_bytes = 0;
 };
 
+// Answered by a PromiseReply, also by a copy that has not restored its own promise yet. Requires
+// format level 5.
+struct PromiseRequest {};
+
 using MembershipRequest = std::variant<PollRequest, SealRequest, FetchLogRequest, TakeOverRequest,
-                                       RelayLogRequest, SlotSizeRequest>;
+                                       RelayLogRequest, SlotSizeRequest, PromiseRequest>;
 
 }  // namespace pinkv

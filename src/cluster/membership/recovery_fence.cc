@@ -10,11 +10,18 @@ namespace {
 
 // ShardRecord::node_count may be wrong by this fraction.
 constexpr int64_t kNodeCountToleranceDivisor = 8;
+// More than the unreserved elections that can have followed a record.
+constexpr uint64_t kUnreservedEpochGap = 100'000;
 
 }  // namespace
 
+Epoch ChooseRecoveryEpoch(const ShardRecord& record) {
+  return {record.reserved_epoch.value +
+          (AllowsUnreservedElections(record) ? kUnreservedEpochGap : 1)};
+}
+
 ShardRecord AnnounceRecovery(ShardRecord record) {
-  ++record.reserved_epoch.value;
+  record.reserved_epoch = ChooseRecoveryEpoch(record);
   record.reserved_by = {};
   return record;
 }
@@ -44,10 +51,11 @@ bool AreMostNodes(const ShardRecord& record, size_t node_count) {
 
 bool CanServeAlone(const ShardRecord& record, const std::set<std::string>& nodes) {
   const Member* primary = record.FindMember(record.primary);
-  return primary != nullptr && nodes.contains(primary->node) &&
-         std::ranges::any_of(record.members, [&](const Member& member) {
-           return member.is_voter && &member != primary && nodes.contains(member.node);
-         });
+  const bool has_primary = primary != nullptr && nodes.contains(primary->node);
+  return (has_primary || AllowsUnreservedElections(record)) &&
+         std::ranges::count_if(record.members, [&](const Member& member) {
+           return member.is_voter && nodes.contains(member.node);
+         }) >= 2;
 }
 
 // The primary may not know a learner that has no role.

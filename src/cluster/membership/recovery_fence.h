@@ -17,7 +17,9 @@ namespace pinkv {
 inline constexpr Duration kServingLeaseDuration = 30s;
 inline constexpr Duration kRecoveryFenceDelay = kServingLeaseDuration + 5s;
 
-// Reserves the next epoch for no copy.
+// An epoch above every one that a copy may have promised under `record`.
+Epoch ChooseRecoveryEpoch(const ShardRecord& record);
+// Reserves that epoch for no copy.
 ShardRecord AnnounceRecovery(ShardRecord record);
 bool IsRecoveryAnnounced(const ShardRecord& record);
 // A recovery has ended the epochs below this one, or is about to.

@@ -1,5 +1,7 @@
 #include "cluster/membership/seal_rule.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace pinkv {
@@ -46,6 +48,12 @@ const Member* FindUnopenedMember(const ShardRecord& record, std::string_view nod
   return member == record.members.end() ? nullptr : &*member;
 }
 
+bool AllowsUnreservedElections(const ShardRecord& record) {
+  return HasLoggedMembership(record) &&
+         std::cmp_greater_equal(std::ranges::count_if(record.members, &Member::is_voter),
+                                kCopiesPerShard);
+}
+
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
   if (record.epoch == Epoch{}) return {};
   const Member* primary = record.FindMember(record.primary);
@@ -58,13 +66,25 @@ Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
     return reply != sealed.end() &&
            (reply->second || sealed.contains(other.copy) || IsSuperseded(record, other));
   };
-  for (const Member& voter : record.members) {
-    if (!voter.is_voter || voter.copy == primary->copy) continue;
-    if (!covers_pair(*primary, voter) && !covers_pair(voter, *primary)) {
+  const auto check_pairs = [&](const Member& possible_primary) -> Status {
+    for (const Member& voter : record.members) {
+      if (!voter.is_voter || voter.copy == possible_primary.copy ||
+          covers_pair(possible_primary, voter) || covers_pair(voter, possible_primary) ||
+          (&possible_primary != primary && IsSuperseded(record, possible_primary) &&
+           IsSuperseded(record, voter))) {
+        continue;
+      }
       return MakeError(ErrorCode::kUnavailable,
                        "cannot seal epoch {}: of the copies on {} and {}, both must reply, or one "
                        "that has caught up since its last restart",
-                       record.epoch, primary->node, voter.node);
+                       record.epoch, possible_primary.node, voter.node);
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(check_pairs(*primary));
+  if (AllowsUnreservedElections(record)) {
+    for (const Member& member : record.members) {
+      if (member.is_voter) RETURN_IF_ERROR(check_pairs(member));
     }
   }
   return CheckRebuiltMembers(record, sealed);

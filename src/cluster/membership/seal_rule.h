@@ -22,11 +22,17 @@ bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node);
 // node takes the copy from its retained ones, or salvages it from them.
 const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node);
 
+// Whether a primary of format level 5 has written `record`, and no recovery since.
+inline bool HasLoggedMembership(const ShardRecord& record) { return record.node_count > 0; }
+
+// Whether the voters of `record` may elect one of them without etcd. See unreserved_election.h.
+bool AllowsUnreservedElections(const ShardRecord& record);
+
 // Succeeds if `sealed` prevents further commits in the active epoch and includes a log with every
 // committed record: for each pair of the primary and another voter, a trusted member or both have
-// replied. A superseded member counts as an untrusted, empty reply beside a real one. In the
-// epoch of `pinkv recover-etcd`, every two copies are such a pair. The error names the members that
-// are missing.
+// replied. A superseded member counts as an untrusted, empty reply beside a real one. If
+// `record` allows unreserved elections, every two voters are such a pair, and in the epoch of
+// `pinkv recover-etcd` every two copies. The error names the members that are missing.
 Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed);
 
 // Whether `candidate` is a learner in the active epoch of `record`. It then takes the primary's

@@ -77,6 +77,7 @@ Task<Status> ShardMetadata::ConfirmRecords() {
 }
 
 Task<Status> ShardMetadata::ConfirmReservation(Reservation reservation) {
+  if (IsUnreservedElection(reservation.election_id)) co_return {};
   CO_RETURN_IF_ERROR(co_await Refresh());
   if (std::ranges::count(record().reservations, reservation) == 0) {
     co_return MakeError(ErrorCode::kConflict, "etcd no longer has the reservation of epoch {}",

@@ -36,7 +36,7 @@ class ShardMetadata {
   Task<Status> ConfirmRecords();
   // Fails unless etcd still has `reservation`. A candidate requires that before it discards any
   // copy's records: a voter that restarts under an etcd which has lost the reservation forgets its
-  // promise, and may have committed them.
+  // promise, and may have committed them. An unreserved election does not depend on etcd for that.
   Task<Status> ConfirmReservation(Reservation reservation);
   // Compare-and-swap, with the outcomes of MetadataStore::Commit.
   Task<Status> Swap(ShardRecord record, Revision expected_revision);

@@ -1,4 +1,5 @@
 #include "cluster/placement/recovery.h"
+#include "cluster/membership/recovery_fence.h"
 
 #include <algorithm>
 #include <set>
@@ -76,6 +77,7 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   ASSIGN_OR_RETURN(PlanStep step,
                    ReplaceUnreachableNodes(view, id, survivor.node, unreachable_nodes));
   Versioned<ShardRecord> shard = view.shards.at(id);
+  shard.record.reserved_epoch = ChooseRecoveryEpoch(shard.record);
   std::vector<Member>& members = shard.record.members;
   if (view.IsFormatLevel5Enabled()) {
     for (const Member& member : members) AddAbandonedCopy(shard.record, member.copy);
@@ -92,7 +94,7 @@ Result<PlanStep> PlanShardRecovery(const ClusterView& view, ShardId id,
   for (Member& member : members) member.is_voter = member.copy == survivor.copy;
   shard.record.primary = shard.record.reserved_by = survivor.copy;
   // The new epoch deposes the old primary and fences an election in progress.
-  shard.record.epoch = shard.record.recovery_epoch = {++shard.record.reserved_epoch.value};
+  shard.record.epoch = shard.record.recovery_epoch = shard.record.reserved_epoch;
   ClearLoggedState(shard.record);
   AddSwap(step.transaction, shard.record, shard.revision);
   const RecoveryRecord recovery{

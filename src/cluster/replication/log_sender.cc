@@ -54,7 +54,17 @@ void LogSender::RevokeUnloggedReadIndex() {
   read_index_ = {};
 }
 
+// No restarted copy asks a learner for its promise, so an epoch that only a learner has logged
+// could be used again.
+bool LogSender::IsWithheld() const {
+  const ShardRecord& record = primary_.metadata.record();
+  return !primary_.is_activated && IsUnreservedElection(primary_.election_id.value_or(0)) &&
+         IsLearnerCandidate(record, replica_.copy) &&
+         !HoldsReservation(record, primary_.epoch, primary_.context.self.copy);
+}
+
 Task<> LogSender::Run() {
+  while (IsWithheld()) co_await primary_.has_output.WaitFor(kHeartbeatInterval);
   while (true) {
     const MonotonicTime next_attempt = runtime_.Now() + 2 * kHeartbeatInterval;
     const Status status = co_await StreamOnce();
@@ -85,6 +95,11 @@ Task<Result<LogAddress>> LogSender::OpenStream(std::unique_ptr<PeerConnection>& 
                       co_await primary_.context.peers.Connect(replica_, PeerService::kLogStream));
   connection->Send(StreamOpen{primary_.epoch, primary_.context.self, primary_.election_id});
   CO_ASSIGN_OR_RETURN(const auto accept, co_await connection->Receive<StreamAccept>());
+  if (accept.later_promise) {
+    primary_.latest_member_promise =
+        std::max(primary_.latest_member_promise, *accept.later_promise);
+    co_return MakeError(ErrorCode::kConflict, "it has promised epoch {}", *accept.later_promise);
+  }
 
   const RecordLog& log = store_.log();
   const Member* chosen = accept.accepts_relay ? ChooseRelay() : nullptr;

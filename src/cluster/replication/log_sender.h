@@ -29,6 +29,7 @@ struct PrimaryState {
 
   Quorum quorum;
   LogStreamScheduler feeds;
+  Epoch latest_member_promise;  // For which a member has refused the stream.
   bool is_activated = false;
   bool has_lease = false;  // As of the last acknowledgement.
   // A round starts when it is first sent. Requests that arrive later need the next one.
@@ -58,6 +59,7 @@ class LogSender {
 
  private:
   Task<> Run();
+  bool IsWithheld() const;
   Task<Status> StreamOnce();
   // Returns the address from which to send.
   Task<Result<LogAddress>> OpenStream(std::unique_ptr<PeerConnection>& connection);

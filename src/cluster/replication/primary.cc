@@ -326,6 +326,7 @@ void Primary::UpdateRemoteVoters() {
   }
   quorum.set_awaits_other_zone(std::ranges::any_of(quorum.other_zone_voters(), [&](CopyId copy) {
     const auto entry = peers_.find(copy);
+    if (copy == failed_copy_ && quorum.FindAck(copy) == nullptr) return false;
     if (entry == peers_.end()) return true;  // UpdatePeers connects to it within a tick.
     const Peer& peer = entry->second;
     return IsVoterKeepingUp({.lag = peer.lag.lag(),

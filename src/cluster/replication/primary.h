@@ -5,7 +5,8 @@
 //     after the epoch record.
 //   - If the shard has a voter on another host, such a voter has it on disk too. So does a voter in
 //     another zone, while one keeps up. See domain_rule.h.
-//   - Until etcd has activated the epoch, only provisional voters are counted. See seal_rule.h.
+//   - Until etcd has activated a reserved epoch, only provisional voters are counted. See
+//     seal_rule.h. An unreserved epoch counts the voters that elected it.
 #pragma once
 
 #include <map>
@@ -30,6 +31,8 @@ class Primary {
 
   Epoch epoch() const { return state_.epoch; }
   bool is_activated() const { return state_.is_activated; }
+  // The highest promise for which a member has refused this epoch's log.
+  Epoch latest_member_promise() const { return state_.latest_member_promise; }
   // True while it accepts client requests.
   bool is_serving() const { return is_serving_; }
   const Quorum& quorum() const { return state_.quorum; }
@@ -49,6 +52,8 @@ class Primary {
   // Called once etcd holds this epoch as active, with its other voters. It may be called before
   // that too, with provisional voters that have the epoch record.
   void Activate(std::set<CopyId> voters);
+  // No commit waits for the zone of `copy` until it connects.
+  void MarkAsFailed(CopyId copy) { failed_copy_ = copy; }
   void SetCountedVoters(std::set<CopyId> voters);
   // Unless `voters` is empty, commits wait for one of them instead of the record's remote voters.
   // They are those of a record that etcd may come to hold. This makes no copy a counted voter.
@@ -114,6 +119,7 @@ class Primary {
   uint64_t input_round_ = 1;  // The first one that starts after all input so far.
   std::pair<Revision, Revision> remote_voters_revisions_;  // Of the ShardRecord and the view.
   std::set<CopyId> pending_remote_voters_;
+  CopyId failed_copy_;
   // Of the last UpdatePreferredVoter that had an effect.
   Revision assignment_revision_ = 0;
   MonotonicTime assignment_time_;

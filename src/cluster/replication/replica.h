@@ -34,6 +34,9 @@ class Replica {
 
   Epoch epoch() const { return open_.epoch; }
   const Member& primary() const { return open_.primary; }
+  bool is_election_unreserved() const {
+    return IsUnreservedElection(open_.election_id.value_or(0));
+  }
   bool is_connected() const { return connection_ != nullptr; }
   // False again while the primary has been silent for kPeerTimeout.
   bool is_primary_activated() const {

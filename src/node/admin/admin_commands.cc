@@ -12,6 +12,7 @@
 #include "cluster/placement/copy_moves.h"
 #include "cluster/placement/initialization.h"
 #include "node/admin/archive_settings.h"
+#include "node/admin/client_view.h"
 #include "node/admin/cluster_status.h"
 #include "node/admin/cluster_update.h"
 #include "node/admin/copy_verifier.h"
@@ -198,6 +199,10 @@ Reply HandleClaimStop(AdminContext& context, Parameters parameters) {
   CO_ASSIGN_OR_RETURN(const bool is_first,
                       co_await context.loop.CallOnLoop<Result<bool>>(kControlLoopIndex, add_claim));
   co_return FormatJson(is_first);
+}
+
+Reply HandleAnnouncePrimary(AdminContext& context, Parameters parameters) {
+  return ReceivePrimaryAnnouncement(context.loop, parameters[0]);
 }
 
 // It reads etcd, so that a node with a stale view fails and the caller asks another node.
@@ -414,6 +419,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
     {"records", "RECORDS CLUSTER_ID REVISION", 2, 2, HandleRecords},
     {"claim-stop", "CLAIM-STOP RECEIVER NODE STOP_ID START_ID", 4, 4, HandleClaimStop},
+    {"announce-primary", "ANNOUNCE-PRIMARY ANNOUNCEMENT", 1, 1, HandleAnnouncePrimary},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},
     {"replace-node", "REPLACE-NODE OLD NEW", 2, 2, HandleReplaceNode},

@@ -32,6 +32,7 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                     .has_caught_up_since_restart = replication.has_caught_up_since_restart,
                     .epoch = replication.epoch,
                     .promised_epoch = replication.promised_epoch,
+                    .has_primary_role = replication.has_primary_role,
                     .detail = std::move(replication.detail),
                     .store = {.first_address = copy.store.log().first_address(),
                               .applied_address = copy.store.applied().address,

@@ -49,8 +49,9 @@ struct CopyReport {
   bool is_serving = false;  // As primary or as replica.
   bool has_caught_up_since_restart = false;
   Epoch epoch;
-  Epoch promised_epoch{};  // The copy follows no primary of a lower epoch.
-  std::string detail;      // Why it does not serve.
+  Epoch promised_epoch{};         // The copy follows no primary of a lower epoch.
+  bool has_primary_role = false;  // Even if it cannot serve.
+  std::string detail;             // Why it does not serve.
   StoreReport store;
   std::vector<ReplicationStatus::Replica> followers;  // The name is part of the wire format.
   std::vector<LeaseReport> leases;
@@ -102,7 +103,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primar
                                                 followers, leases, request_count, reopened_ms,
                                                 library_client_ms, follows_primary,
                                                 pending_configuration, is_converting,
-                                                promised_epoch, saturation)
+                                                promised_epoch, saturation, has_primary_role)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kRequestTimeout = 1s;
 // The requests share the event loop of a serving copy.
 constexpr size_t kMaxConcurrentRequests = 32;
+// A failover may wait for most nodes, so the silent nodes of a whole zone must not delay it.
+constexpr Duration kMaxRequestInterval = 2ms;
 
 struct FenceReport {
   std::string node;
@@ -84,11 +86,22 @@ Task<bool> AskMostNodes(NodeLoop& loop, ShardRecord shard, Epoch epoch) {
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is used across suspensions.
   const auto view = loop.cluster.view();
   size_t unaware_count = 0;
-  co_await VisitNodes(loop, *view, [&](const NodeRecord& node) -> Task<> {
-    if (AreMostNodes(shard, unaware_count)) co_return;
+  size_t pending_count = 0;
+  Notifier changed(loop.runtime);
+  const auto ask_node = [&](const NodeRecord& node) -> Task<> {
     const Result<FenceReport> report = co_await FetchFenceReport(loop, node, shard.id);
     if (report && report->fence_epoch <= epoch) ++unaware_count;
-  });
+    --pending_count;
+    changed.NotifyAll();
+  };
+  TaskScope scope(loop.runtime);
+  for (const auto& [name, node] : view->nodes) {
+    if (pending_count >= kMaxConcurrentRequests) co_await changed.WaitFor(kMaxRequestInterval);
+    if (AreMostNodes(shard, unaware_count)) break;
+    ++pending_count;
+    scope.Spawn(ask_node(node.record));
+  }
+  while (pending_count > 0 && !AreMostNodes(shard, unaware_count)) co_await changed.Wait();
   co_return AreMostNodes(shard, unaware_count);
 }
 
@@ -117,13 +130,16 @@ Task<Result<NodesToFence>> FindNodesToFence(NodeLoop& loop, const ClusterView& v
   }
   if (!CanRenewLeaseAlone(record, nodes))
     co_return NodesToFence{nodes, /*needs_lease_expiry=*/true};
+  const Member* voter = record.FindMember(record.primary);
+  for (const Member& member : record.members) {
+    if (!nodes.contains(voter->node) && member.is_voter) voter = &member;
+  }
   co_return MakeError(
       ErrorCode::kUnavailable,
       "nothing was changed: {} do not answer, and if they are only cut off, they are enough to "
       "keep serving shard {}. Make sure that {} is off, and say so with `pinkv drain-node {} "
       "--disk-lost`",
-      fmt::join(nodes, ", "), shard, record.FindMember(record.primary)->node,
-      record.FindMember(record.primary)->node);
+      fmt::join(nodes, ", "), shard, voter->node, voter->node);
 }
 
 Task<Status> FenceSilentPrimary(NodeLoop& loop, const ClusterView& view, ShardId shard,

@@ -90,9 +90,17 @@ OpenCopies InspectOpenCopies(const ClusterView& view, const ShardRecord& shard,
 }
 
 Status CheckNoMemberFollowsPrimary(const ShardRecord& shard, const NodeReports& reports) {
+  std::set<Epoch> reachable_primary_epochs;
   for (const Member& member : shard.members) {
     const CopyReport* copy = FindMemberReport(reports, member);
-    if (copy == nullptr || !copy->follows_primary) continue;
+    if (copy != nullptr && copy->has_primary_role) reachable_primary_epochs.insert(copy->epoch);
+  }
+  for (const Member& member : shard.members) {
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr || !copy->follows_primary ||
+        reachable_primary_epochs.contains(copy->epoch)) {
+      continue;
+    }
     return MakeError(ErrorCode::kConflict,
                      "nothing was changed: the copy on {} still hears a primary of shard {}, "
                      "although this node does not reach it. Repair the network, or stop that "

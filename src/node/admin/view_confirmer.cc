@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "node/admin/admin_client.h"
+#include "node/admin/client_view.h"
 #include "node/admin/etcd_health.h"
 
 namespace pinkv {
@@ -102,7 +103,7 @@ Task<Result<MonotonicTime>> ViewConfirmer::Confirm() {
 
 Task<Result<std::string>> ViewConfirmer::ServeView(uint64_t cluster_id, Revision revision) {
   ViewReply reply{.reaches_etcd = co_await IsEtcdReachable()};
-  const ClusterView& view = *loop_.client_cluster.view();
+  const ClusterView& view = *loop_.routing_view;
   if (!view.cluster || view.cluster->cluster_id != cluster_id) {
     co_return MakeError(ErrorCode::kUnavailable, "this node has no view of cluster {}", cluster_id);
   }
@@ -143,7 +144,7 @@ Task<> ViewConfirmer::RunRound() {
 
 Task<bool> ViewConfirmer::AskOtherNodes() {
   const std::vector<Endpoint> endpoints =
-      SelectSurveyedNodes(*loop_.client_cluster.view(), loop_.node.options.name);
+      SelectSurveyedNodes(*loop_.routing_view, loop_.node.options.name);
   const MonotonicTime start_time = runtime_.Now();
   Survey survey{.pending_count = endpoints.size()};
   TaskScope scope(runtime_);
@@ -159,22 +160,19 @@ Task<bool> ViewConfirmer::AskOtherNodes() {
 }
 
 Task<> ViewConfirmer::AskNode(Endpoint endpoint, Survey& survey) {
-  const ClusterRecord cluster = loop_.client_cluster.view()->cluster.value_or(ClusterRecord{});
-  const Result<std::string> encoded =
-      co_await CallAdminCommand(runtime_, std::move(endpoint),
-                                {"view", std::to_string(cluster.cluster_id),
-                                 std::to_string(loop_.client_cluster.view()->revision)},
-                                kSurveyTimeout, loop_.GetNodeCredentials());
+  const ClusterRecord cluster = loop_.routing_view->cluster.value_or(ClusterRecord{});
+  const Result<std::string> encoded = co_await CallAdminCommand(
+      runtime_, std::move(endpoint),
+      {"view", std::to_string(cluster.cluster_id), std::to_string(loop_.routing_view->revision)},
+      kSurveyTimeout, loop_.GetNodeCredentials());
   Result<ViewReply> reply =
       encoded ? Decode<ViewReply>(*encoded) : std::unexpected(encoded.error());
   --survey.pending_count;
   if (reply && reply->recovery_count == cluster.recovery_count) {
     ++survey.reply_count;
     survey.has_reply_with_etcd |= reply->reaches_etcd;
-    if (reply->records && reply->records->revision > loop_.client_cluster.view()->revision) {
-      const auto view = MakeView(cluster, *reply->records);
-      loop_.client_cluster.Update(view);
-      PublishClientView(loop_.node, view);
+    if (reply->records && reply->records->revision > loop_.routing_view->revision) {
+      PublishClientView(loop_, MakeView(cluster, *reply->records));
       runtime_.ReachProbe("node.view_borrowed");
     }
   }
@@ -202,17 +200,6 @@ Task<Status> ConfirmClientView(NodeLoop& loop) {
   CO_ASSIGN_OR_RETURN(loop.next_view_confirmation_time,
                       co_await loop.CallOnLoop<Result<MonotonicTime>>(kControlLoopIndex, confirm));
   co_return {};
-}
-
-void PublishClientView(const NodeState& node, const std::shared_ptr<const ClusterView>& view) {
-  for (const NodeState::LoopHandle& handle : node.loops) {
-    handle.runtime->Post([target = handle.loop, view] {
-      const auto loop = target.lock();
-      if (loop && view->revision >= loop->client_cluster.view()->revision) {
-        loop->client_cluster.Update(view);
-      }
-    });
-  }
 }
 
 }  // namespace pinkv

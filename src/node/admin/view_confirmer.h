@@ -1,7 +1,7 @@
 // Keeps a node that is cut off from etcd from describing an outdated topology to clients. It works
 // only while clients ask. See journal/topology-replies.md.
 //
-// Invariant: what it learns from other nodes reaches only NodeLoop::client_cluster, so no election
+// Invariant: what it learns from other nodes reaches only NodeLoop::routing_view, so no election
 // or placement depends on it.
 #pragma once
 
@@ -18,7 +18,8 @@ class ViewConfirmer {
   explicit ViewConfirmer(NodeLoop& control_loop);
 
   // Succeeds if, within about a second, this node has reached etcd, or has updated its view from a
-  // node that has, or has found that a majority cannot reach etcd either, so that nothing changes.
+  // node that has, or has found that a majority cannot reach etcd either, so that no record
+  // changes.
   // Returns the time until which it need not be called again.
   Task<Result<MonotonicTime>> Confirm();
 
@@ -50,8 +51,5 @@ class ViewConfirmer {
 
 // ViewConfirmer::Confirm for any loop.
 Task<Status> ConfirmClientView(NodeLoop& loop);
-
-// Gives `view` to the client ports of every loop that has no newer one.
-void PublishClientView(const NodeState& node, const std::shared_ptr<const ClusterView>& view);
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,6 +32,24 @@ class ViewConfirmer;
 // The loop that watches etcd, serves the seed port and supervises the copies.
 inline constexpr size_t kControlLoopIndex = 0;
 
+// The promises of the copies that this process has closed, for their successors. Thread-safe.
+class ClosedCopyPromises {
+ public:
+  void RecordPromise(ShardId shard, Epoch promise) {
+    const std::scoped_lock lock(mutex_);
+    promises_[shard] = promise;
+  }
+  std::optional<Epoch> FindPromise(ShardId shard) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = promises_.find(shard);
+    return entry == promises_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<ShardId, Epoch> promises_;
+};
+
 // What the loops of a node share. Each member is thread-safe, or constant once the loops run.
 struct NodeState {
   struct LoopHandle {
@@ -56,7 +75,19 @@ struct NodeState {
   DiskSpaceManager disk_space{
       {options.data_directory, options.segment_size_bytes, options.lease_cap_bytes}};
   archive::JobLimiter archive_jobs;
+  ClosedCopyPromises closed_copy_promises;
   std::vector<LoopHandle> loops;
+};
+
+// What a primary tells the nodes while etcd does not have its epoch. See admin/client_view.h.
+struct PrimaryAnnouncement {
+  uint64_t cluster_id = 0;
+  ShardId shard;
+  Epoch epoch;
+  CopyId primary;
+  std::vector<CopyId> replicas{};  // Those that follow it.
+
+  bool operator==(const PrimaryAnnouncement&) const = default;
 };
 
 class NodeLoop {
@@ -118,7 +149,10 @@ class NodeLoop {
   Runtime& runtime;
   const std::unique_ptr<MetadataStore> metadata;
   ClusterViewCache cluster;
-  // For the client ports: `cluster`, or a newer view from another node. See view_confirmer.h.
+  // On the control loop: `cluster`, or a newer view from another node. See view_confirmer.h.
+  std::shared_ptr<const ClusterView> routing_view = std::make_shared<ClusterView>();
+  std::map<ShardId, PrimaryAnnouncement> announced_primaries;  // On the control loop.
+  // For the client ports: `routing_view` with `announced_primaries`.
   ClusterViewCache client_cluster{runtime};
   MonotonicTime next_view_confirmation_time;
   std::shared_ptr<ViewConfirmer> view_confirmer;  // On the control loop.

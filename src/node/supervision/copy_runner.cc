@@ -11,6 +11,7 @@
 #include "cluster/repair/startup_fetcher.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/admin_commands.h"
+#include "node/admin/client_view.h"
 #include "node/admin/copy_verifier.h"
 #include "node/admin/full_disk_handover.h"
 #include "node/admin/full_replica_resync.h"
@@ -128,8 +129,13 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                                .peer_port = identity.peer_port()},
                       .directory = options.store.directory,
                       .ask_most_nodes = std::bind_front(AskMostNodes, std::ref(loop)),
-                      .sync_group_bytes = node.options.sync_group_bytes};
+                      .sync_group_bytes = node.options.sync_group_bytes,
+                      .inherited_promise = node.closed_copy_promises.FindPromise(identity.shard)};
   CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));
+  const absl::Cleanup keep_promise = [&] {
+    if (!replicator->has_restored_promise()) return;
+    node.closed_copy_promises.RecordPromise(identity.shard, replicator->epoch());
+  };
   archive::Archiver archiver(
       context, *replicator,
       {node.options.open_object_store, node.archive_jobs, node.options.data_directory,
@@ -163,6 +169,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(TransferPrimaryRoleAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));
+  scope.Spawn(AnnouncePrimary(loop, copy));
   scope.Spawn(PublishPrimaryLoad(context, *replicator, copy.request_count));
   scope.Spawn(MonitorSaturation(loop, copy));
   scope.Spawn(MonitorWrites(runtime, copy));

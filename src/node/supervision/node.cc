@@ -9,6 +9,7 @@
 #include "cluster/placement/liveness.h"
 #include "cluster/placement/planner.h"
 #include "node/admin/admin_commands.h"
+#include "node/admin/client_view.h"
 #include "node/admin/domain_sharing_monitor.h"
 #include "node/admin/etcd_health.h"
 #include "node/admin/message_links.h"
@@ -184,7 +185,7 @@ void Node::PublishView(const std::shared_ptr<const ClusterView>& view, bool is_p
       loop->cluster.Update(view);
     });
   }
-  PublishClientView(state_, view);
+  PublishClientView(control_loop(), view);
 }
 
 Task<> Node::StartWithoutEtcd() {

@@ -34,11 +34,12 @@ def test_primary_returns_with_an_empty_directory(start_cluster):
 
 
 def wait_for_refused_elections(cluster, log_offsets):
-    """Waits until, after `log_offsets` by node, an election of each shard has failed to seal."""
+    """Waits until, after `log_offsets` by node, a copy of each shard has found no seal."""
 
     def has_every_shard_refused():
         text = "".join(cluster.read_log(name)[offset:] for name, offset in log_offsets.items())
-        shard_ids = re.findall(r"shard (\d+) on \w+: election failed: cannot seal", text)
+        pattern = r"shard (\d+) on \w+: (?:election failed|does not vote yet): cannot seal"
+        shard_ids = re.findall(pattern, text)
         return len(set(shard_ids)) == cluster.shard_count
 
     wait_until(has_every_shard_refused, "the stale copies of each shard fail to seal its epoch")

@@ -139,6 +139,20 @@ def test_shards_serve_without_etcd(start_run):
         run.cluster.start_cluster()
 
 
+def test_shards_fail_over_without_etcd(start_run):
+    with start_run(move_kinds=()) as run:
+        first_node = run.choose_node()
+        run.cluster.kill_node("etcd")
+        for name in run.generator.sample(run.cluster.node_names, len(run.cluster.node_names)):
+            run.cluster.pause_node(name)
+            time.sleep(run.generator.uniform(0.3, 2))
+            run.cluster.resume_node(name)
+            run.recorder.wait_for_writes()
+        run.cluster.kill_node(first_node)
+        run.recorder.wait_for_writes()
+        run.cluster.start_cluster()
+
+
 def test_etcd_executes_delayed_requests_after_a_pause(start_run):
     with start_run() as run:
         for _ in range(ROUND_COUNT):

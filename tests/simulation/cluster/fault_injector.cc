@@ -28,8 +28,9 @@ std::string_view GetName(FaultKind kind) {
                                                                   "etcd outage",
                                                                   "etcd unreachable",
                                                                   "etcd unreliable",
-                                                                  "hung disk"});
-  static_assert(kNames.size() == std::to_underlying(FaultKind::kHungDisk) + 1);
+                                                                  "hung disk",
+                                                                  "slow etcd"});
+  static_assert(kNames.size() == std::to_underlying(FaultKind::kSlowEtcd) + 1);
   return kNames.at(std::to_underlying(kind));
 }
 
@@ -150,6 +151,12 @@ FaultInjector::Repair FaultInjector::StartFault(FaultKind kind, SimulatedNode& n
       return [&metadata, &node] { metadata.SetReachable(node.machine(), true); };
     case FaultKind::kEtcdUnreliable:
       return DegradeEtcd();
+    case FaultKind::kSlowEtcd:
+      metadata.faults().max_latency = random_.DrawOneOf<Duration>({600ms, 1500ms, 4s});
+      metadata.faults().min_latency = metadata.faults().max_latency / 2;
+      metadata.faults().late_write_probability = random_.DrawOneOf({0.0, 0.3});
+      RecordDelayedEffect(duration + 2 * metadata.faults().max_latency);
+      return [this, &metadata] { metadata.faults() = cluster_.options().metadata; };
   }
   std::unreachable();
 }

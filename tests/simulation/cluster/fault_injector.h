@@ -40,6 +40,7 @@ enum class FaultKind {
   kEtcdUnreachable,
   kEtcdUnreliable,  // Unknown outcomes, late writes and broken watches.
   kHungDisk,        // No operation completes until the fault ends. Only scenarios inject it.
+  kSlowEtcd,        // Each call takes seconds.
 };
 // The kinds from which random seeds draw.
 inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::kEtcdUnreliable) + 1;

@@ -88,6 +88,28 @@ OperatorOptions DrawOperatorOptions(SeededRandom& random) {
           .mean_interval = random.DrawOneOf<Duration>({300ms, 700ms, 1500ms})};
 }
 
+// Few clients, because the run is long.
+void AddEtcdFailure(SeededRandom& random, SeedPlan& plan) {
+  using enum FaultKind;
+  plan.etcd_failure =
+      random.DrawOneOf({EtcdFailure::kOutage, EtcdFailure::kOutage, EtcdFailure::kSlowness,
+                        EtcdFailure::kPartition, EtcdFailure::kRollback});
+  std::vector<FaultKind> kinds = {kCrash,     kPowerLoss, kShutdown,        kPause,
+                                  kIsolation, kPartition, kConnectionReset, kEmptyDisk};
+  // An old disk together with an old etcd is outside the assumptions.
+  if (plan.etcd_failure != EtcdFailure::kRollback) kinds.insert(kinds.end(), 2, kRolledBackDisk);
+  plan.fault_kinds = DrawSubset(random, kinds, 0.6);
+  plan.duration = random.DrawOneOf<Duration>({20s, 45s, 45s, 150s});
+  plan.has_bootstrap_faults = false;
+  plan.mean_fault_interval = random.DrawOneOf<Duration>({700ms, 2s, 5s});
+  plan.max_fault_duration = random.DrawOneOf<Duration>({1500ms, 6s, 6s, 40s});
+  plan.step_fault_probability = random.DrawOneOf({0.05, 0.3});
+  plan.options.traffic.allows_errors = true;
+  plan.options.traffic.think_time = plan.duration / 200;
+  plan.options.runs_backups = plan.options.runs_archive = false;
+  plan.operations.mean_interval = plan.duration / 10;
+}
+
 }  // namespace
 
 std::string SeedPlan::ToString() const {
@@ -100,14 +122,15 @@ std::string SeedPlan::ToString() const {
       "checkpoint interval "
       "{} ms, transfer rate {}, sync group size {}, latency of disk {} us, network {} us and etcd "
       "{} us, {} bulk "
-      "slots, backups {}, archive {}, FLUSHALL {}, faults [{}]",
+      "slots, backups {}, archive {}, FLUSHALL {}, etcd failure {}, faults [{}]",
       duration / 1ms, cluster.node_count, cluster.host_count, cluster.shard_count,
       cluster.node.memory_bytes, cluster.node.segment_size_bytes,
       cluster.node.lease_cap_bytes.value_or(0), cluster.node.checkpoint_interval / 1ms,
       cluster.node.max_transfer_bytes_per_second, cluster.node.sync_group_bytes,
       cluster.disk.max_latency / 1us, cluster.network.max_latency / 1us,
       cluster.metadata.max_latency / 1us, options.keys.bulk_hash_tag_count, options.runs_backups,
-      options.runs_archive, options.keys.sends_flushall, fmt::join(fault_names, ", "));
+      options.runs_archive, options.keys.sends_flushall, std::to_underlying(etcd_failure),
+      fmt::join(fault_names, ", "));
 }
 
 SeedPlan DrawSeedPlan(uint64_t seed) {
@@ -128,6 +151,10 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   plan.options.backs_up_to_url = seed % 2 == 1;
   plan.options.runs_archive = seed % 6 == 1 && !plan.options.runs_backups;
   plan.options.runs_prefix_workload &= !plan.options.keys.sends_flushall;
+  if (seed >= kFirstEtcdFailureSeed) {
+    AddEtcdFailure(random, plan);
+    return plan;
+  }
   if (random.DrawBool(0.12)) AddBulkKeys(random, plan.options);
   if (!has_faults) return plan;
 

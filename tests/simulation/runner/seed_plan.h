@@ -7,6 +7,18 @@
 
 namespace pinkv {
 
+// The seeds from this one on also have an EtcdFailure.
+inline constexpr uint64_t kFirstEtcdFailureSeed = 1'000'000'000;
+
+// What happens to etcd for most of a long run, beside the other faults.
+enum class EtcdFailure {
+  kNone,
+  kOutage,
+  kSlowness,
+  kPartition,  // Each node reaches it or not, at random.
+  kRollback,   // The run then ends without a convergence check, because it needs recover-etcd.
+};
+
 struct SeedPlan {
   CheckedClusterOptions options;
   OperatorOptions operations;
@@ -17,6 +29,7 @@ struct SeedPlan {
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
   double step_fault_probability = 0;  // For each protocol or storage step.
+  EtcdFailure etcd_failure = EtcdFailure::kNone;
 
   std::string ToString() const;
 };

@@ -17,11 +17,12 @@ class SeedRun {
     if (!plan_.has_bootstrap_faults) cluster_.WaitUntilSettled();
     cluster_.StartClients();
     if (!plan_.fault_kinds.empty()) ScheduleFaults();
+    if (plan_.etcd_failure != EtcdFailure::kNone) ScheduleEtcdFailure();
     TaskScope operator_scope(cluster_.client_machine());
     operator_scope.Spawn(RunOperator(cluster_.traffic(), plan_.operations, cluster_.clients()));
     cluster_.simulation().RunFor(plan_.duration);
     operator_scope.CancelAll();
-    cluster_.HealAndCheckConvergence();
+    if (plan_.etcd_failure != EtcdFailure::kRollback) cluster_.HealAndCheckConvergence();
     return FinishReport();
   }
 
@@ -49,6 +50,50 @@ class SeedRun {
       if (random_.DrawBool(0.2)) continue;
       cluster_.faults().RunAtProbe(step, std::bind_front(&SeedRun::InjectStepFault, this, step));
     }
+  }
+
+  // Once or three times, so that etcd also returns to elections that it has missed.
+  void ScheduleEtcdFailure() {
+    SimulatedClock& clock = cluster_.simulation().clock();
+    if (plan_.etcd_failure == EtcdFailure::kRollback) {
+      return ScheduleAtRandomTime(plan_.duration / 4, [this] { BackUpAndRollBackEtcd(); });
+    }
+    const Duration period = plan_.duration / random_.DrawOneOf({1, 3});
+    for (Duration start{}; start + period <= plan_.duration; start += period) {
+      const Duration delay = random_.DrawDuration(0s, period / 5);
+      clock.ScheduleAfter(start + delay, [=, this] { FailEtcd(period - delay); });
+    }
+  }
+
+  void FailEtcd(Duration duration) {
+    FaultInjector& faults = cluster_.faults();
+    if (plan_.etcd_failure == EtcdFailure::kOutage) {
+      faults.Inject(FaultKind::kEtcdOutage, DrawNode(), duration);
+    } else if (plan_.etcd_failure == EtcdFailure::kSlowness) {
+      faults.Inject(FaultKind::kSlowEtcd, DrawNode(), duration);
+    } else {
+      for (SimulatedNode& node : cluster_.nodes()) {
+        if (random_.DrawBool(0.6)) faults.Inject(FaultKind::kEtcdUnreachable, node, duration);
+      }
+    }
+  }
+
+  // A node that has seen the later records would report the rollback at once. So each node reaches
+  // etcd either before it or after it.
+  void BackUpAndRollBackEtcd() {
+    SimulatedMetadata& metadata = cluster_.metadata();
+    std::vector<bool> is_early;
+    for (SimulatedNode& node : cluster_.nodes()) {
+      is_early.push_back(random_.DrawBool(0.5));
+      metadata.SetReachable(node.machine(), is_early.back());
+    }
+    ScheduleAtRandomTime(plan_.duration / 2, [=, this, &metadata, backup = metadata.List("")] {
+      LogInfo("simulator: etcd is rolled back");
+      cluster_.RollBackEtcd(backup);
+      for (size_t index = 0; index < is_early.size(); ++index) {
+        metadata.SetReachable(cluster_.nodes()[index].machine(), !is_early[index]);
+      }
+    });
   }
 
   void ScheduleStepFault(std::string_view step) {

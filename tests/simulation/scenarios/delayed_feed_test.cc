@@ -261,7 +261,7 @@ TEST_F(DelayedFeedScenario, LateAcknowledgementConfirmsNoLaterRead) {
   }
   // The old primary does not learn of its successor from etcd.
   scenario->metadata().SetReachable(primary->machine(), false);
-  scenario->RunUntilProbe("failover.serving", [](SimulatedNode&) {});
+  scenario->RunUntilProbe("failover.activated", [](SimulatedNode&) {});
   scenario->CallPrimary({"SET", "key", "new"});
 
   const Member* member = scenario->GetShard(kShard).FindMember(primary->FindCopy(kShard)->id);

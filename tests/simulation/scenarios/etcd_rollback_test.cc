@@ -212,6 +212,7 @@ TEST(EtcdRollbackScenario, OneOfTwoVotersIsNotElectedWithoutTheWitness) {
 TEST(EtcdRollbackScenario, CandidateWhoseReservationIsLostTruncatesNoLog) {
   RollbackScenario scenario("candidate from before the rollback",
                             {.node_count = 3, .node = {.checkpoint_interval = 1h}});
+  scenario.RequireEtcdForElections();
   scenario.BackUpEtcd();
   const auto set_connected = [&](const SimulatedNode& first, const SimulatedNode& second,
                                  bool is_connected) {
@@ -257,7 +258,9 @@ TEST(EtcdRollbackScenario, CandidateWhoseReservationIsLostTruncatesNoLog) {
 
 TEST(EtcdRollbackScenario, RecoveryLetsALonePrimaryReplaceItsReplicasWithoutALoss) {
   RollbackScenario scenario("lone primary");
-  for (SimulatedNode* replica : scenario.replicas) replica->Crash();
+  scenario.replicas[0]->Crash();
+  scenario.WaitForVoter(*scenario.replicas[0], false);
+  scenario.replicas[1]->Crash();
   scenario.RunFor(5s);
   const Epoch epoch = scenario.GetShard(kShard).epoch;
   EXPECT_THAT(scenario.RecoverShard(*scenario.primary), HasSubstr("loses no acknowledged write"));
@@ -267,6 +270,19 @@ TEST(EtcdRollbackScenario, RecoveryLetsALonePrimaryReplaceItsReplicasWithoutALos
   EXPECT_EQ(shard.epoch, epoch);
   EXPECT_EQ(shard.recovery_epoch, Epoch{});
   EXPECT_FALSE(shard.is_quorum_waived);
+}
+
+// The two replicas may have elected one of them, and failed before etcd learned of it.
+TEST(EtcdRollbackScenario, RecoveryOfAPrimaryWithTwoSilentVotersNamesAPossibleLoss) {
+  RollbackScenario scenario("lone primary of three voters");
+  for (SimulatedNode* replica : scenario.replicas) replica->Crash();
+  scenario.CallNode(*scenario.primary,
+                    {"replace-node", scenario.replicas[0]->name(), scenario.spares[0]->name()});
+  scenario.RunFor(5s);
+  EXPECT_THAT(scenario.Scenario::RecoverShard(kShard, scenario.primary),
+              HasSubstr("after that address"));
+  scenario.WaitUntil("the shard is healthy", [&] { return scenario.IsHealthy(); });
+  EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("old")");
 }
 
 TEST(EtcdRollbackScenario, RecoveryElectsALoneReplicaWithoutALoss) {

@@ -103,7 +103,8 @@ TEST(HungDiskScenario, ShardServesWithItsOtherTwoVoters) {
 }
 
 TEST(HungDiskScenario, CandidateWhoseDiskHangsGivesWay) {
-  for (const char* probe : {"failover.reserved", "failover.sealed", "failover.recovered"}) {
+  for (const char* probe :
+       {"failover.standing_unreserved", "failover.sealed", "failover.recovered"}) {
     HungDiskTestScenario scenario(fmt::format("hung candidate at {}", probe));
     scenario.StartLoad();
     scenario.InjectFault(FaultKind::kPause, scenario.GetPrimaryNode(kShard), 1s);

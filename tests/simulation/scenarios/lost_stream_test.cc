@@ -29,6 +29,7 @@ TEST(LostStreamScenario, ReplicaHoldsRequestsWhileAFailoverWaitsForEtcd) {
   Scenario scenario("failover without etcd", {.node_count = 3, .shard_count = 1});
   SimulatedNode& replica = scenario.FindReplicaNode();
   SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+  scenario.RequireEtcdForElections();
   scenario.InjectFault(FaultKind::kEtcdOutage, primary, 4s);
   scenario.InjectFault(FaultKind::kCrash, primary, 1h);
   scenario.RunFor(100ms);

@@ -222,7 +222,7 @@ TEST(OutageScenario, DeclarationOfALostDiskIsRefusedBesideARolledBackPrimary) {
   EXPECT_EQ(scenario.WaitForValue(20s), "new");
 }
 
-TEST(OutageScenario, DISABLED_TwoCopiesThatStoppedInOrderNeedNoThird) {
+TEST(OutageScenario, TwoCopiesThatStoppedInOrderNeedNoThird) {
   for (int absent_index = 0; absent_index < 3; ++absent_index) {
     OutageScenario scenario(fmt::format("orderly stop without copy {}", absent_index));
     std::vector<SimulatedNode*> nodes = {scenario.primary, scenario.first, scenario.second};
@@ -242,7 +242,7 @@ TEST(OutageScenario, DISABLED_TwoCopiesThatStoppedInOrderNeedNoThird) {
 }
 
 // The disk of the orderly stop returns after the copy has acknowledged a write.
-TEST(OutageScenario, DISABLED_DiskOfAnOrderlyStopIsTrustedOnlyOnce) {
+TEST(OutageScenario, DiskOfAnOrderlyStopIsTrustedOnlyOnce) {
   for (const bool has_etcd : {false, true}) {
     OutageScenario scenario(fmt::format("reused stop, etcd {}", has_etcd));
     SimulatedNode& node = *scenario.first;

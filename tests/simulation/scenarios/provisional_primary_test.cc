@@ -10,8 +10,9 @@ using testing::HasSubstr;
 
 class InterruptedHandoverScenario : public Scenario {
  public:
-  explicit InterruptedHandoverScenario(const std::string& name, uint32_t host_count = 0)
-      : Scenario(name, {.node_count = 3, .shard_count = 1, .host_count = host_count}) {}
+  explicit InterruptedHandoverScenario(const std::string& name, uint32_t host_count = 0,
+                                       uint32_t format_level = kFormatLevel)
+      : Scenario(name, MakeOptions(host_count, format_level)) {}
 
   // Hands the role over, and calls `action` when the successor reaches `probe`.
   void InterruptHandover(std::string_view probe, const std::function<void()>& action) {
@@ -31,6 +32,12 @@ class InterruptedHandoverScenario : public Scenario {
   }
 
  private:
+  static ClusterOptions MakeOptions(uint32_t host_count, uint32_t format_level) {
+    ClusterOptions options{.node_count = 3, .shard_count = 1, .host_count = host_count};
+    options.node.format_level = format_level;
+    return options;
+  }
+
   SimulatedNode* previous_primary_ = &GetPrimaryNode({0});
   SimulatedNode* successor_ = nullptr;
 };
@@ -54,9 +61,10 @@ TEST(ProvisionalPrimaryScenario, TheSuccessorServesThroughoutTheOutage) {
   }
 }
 
-// The previous primary can seal alone, so the third voter must not commit in its place.
+// Below level 5 the previous primary can seal alone, so the third voter must not commit in its
+// place.
 TEST(ProvisionalPrimaryScenario, ThePreviousPrimaryHasEveryAcknowledgedWrite) {
-  InterruptedHandoverScenario scenario("loss of a provisional primary");
+  InterruptedHandoverScenario scenario("loss of a provisional primary", 0, kVersion04FormatLevel);
   scenario.StartLoad();
   scenario.InterruptHandover("failover.reserved", [&] { scenario.metadata().SetAvailable(false); });
   ASSERT_THAT(scenario.SetKey("acknowledged"), HasSubstr("OK"));

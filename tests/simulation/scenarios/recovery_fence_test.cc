@@ -185,9 +185,13 @@ TEST(RecoveryFenceScenario, SilentCandidateDoesNotServeWithAPrimaryThatIsCutOffF
   FenceScenario scenario("the candidate falls silent after a restart of the other copies", 5);
   SimulatedNode& candidate = *scenario.replicas[0];
   SimulatedNode& survivor = *scenario.replicas[1];
-  scenario.BlockLinks(*scenario.primary, survivor);
+  // The two exchange their promises before their link fails.
+  candidate.machine().Pause();
   for (SimulatedNode* node : {scenario.primary, &survivor}) node->Crash();
   for (SimulatedNode* node : {scenario.primary, &survivor}) node->Start();
+  scenario.RunFor(1s);
+  scenario.BlockLinks(*scenario.primary, survivor);
+  candidate.machine().Resume();
   scenario.RunUntilProbe("failover.sealed", [&](SimulatedNode& node) {
     EXPECT_EQ(&node, &candidate);
     scenario.metadata().SetReachable(scenario.primary->machine(), false);

@@ -12,6 +12,11 @@ constexpr ShardId kShard{0};
 constexpr std::array kFailoverSteps = {
     "failover.reserving", "failover.reserved",   "failover.promised",  "failover.sealed",
     "failover.recovered", "failover.activating", "failover.activated", "failover.serving"};
+constexpr std::array kUnreservedFailoverSteps = {
+    "failover.obtaining_lease", "failover.standing_unreserved", "failover.promised",
+    "failover.sealed",          "failover.recovered",           "failover.reserving_late",
+    "failover.reserved_late",   "failover.activating",          "failover.serving",
+    "failover.activated"};
 constexpr std::array kSyncSteps = {"sync.begin_seeding", "sync.downloading",     "lease.pinned",
                                    "transfer.offered",   "transfer.file_staged", "sync.downloaded",
                                    "sync.installed"};
@@ -105,7 +110,10 @@ TEST(ReplicationScenario, RestartedVoterNamesItsUnreachablePeerAndElectsOnceTheL
 }
 
 TEST(ReplicationScenario, RestartedCopyDoesNotAdoptAnEpochFromAStaleRead) {
-  Scenario scenario("stale etcd read", {.shard_count = 1});
+  // At level 5, the copy would restore its promise from the other voters.
+  ClusterOptions options{.shard_count = 1};
+  options.node.format_level = kVersion04FormatLevel;
+  Scenario scenario("stale etcd read", options);
   SimulatedNode& replica = scenario.FindReplicaNode();
   scenario.metadata().SetStaleSnapshot(scenario.metadata().List(""));
   // The replica may have promised this epoch, although its log has no record of it.
@@ -178,10 +186,15 @@ TEST(ReplicationScenario, PrimaryThatLosesItsDiskDuringHandoverNeitherLeadsNorVo
 }
 
 TEST(ReplicationScenario, TwoQuickFailoversTruncateDivergentTails) {
-  for (const char* step : kFailoverSteps) {
+  std::vector<std::pair<const char*, uint32_t>> cases;
+  cases.reserve(kFailoverSteps.size() + kUnreservedFailoverSteps.size());
+  for (const char* step : kFailoverSteps) cases.emplace_back(step, kVersion04FormatLevel);
+  for (const char* step : kUnreservedFailoverSteps) cases.emplace_back(step, kFormatLevel);
+  for (const auto& [step, format_level] : cases) {
     for (const FaultKind kind : {FaultKind::kIsolation, FaultKind::kPause, FaultKind::kCrash}) {
-      Scenario scenario(fmt::format("{} of the successor at {}", GetName(kind), step),
-                        {.shard_count = 1});
+      ClusterOptions options{.shard_count = 1};
+      options.node.format_level = format_level;
+      Scenario scenario(fmt::format("{} of the successor at {}", GetName(kind), step), options);
       scenario.StartLoad();
       SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
       scenario.InjectFault(FaultKind::kIsolation, primary, 1500ms);
@@ -214,8 +227,11 @@ TEST(ReplicationScenario, PrimariesOfTwoEpochsEachTruncateTheirTail) {
   SimulatedNetwork& network = scenario.simulation().network();
   SimulatedNode* primary = &scenario.GetPrimaryNode(kShard);
   for (int failover_count = 0; failover_count < 2; ++failover_count) {
-    network.IsolateHost(primary->name());
     Store& store = primary->FindCopy(kShard)->store;
+    // A record that follows a batch in its clock check would never reach the log.
+    scenario.WaitUntil("no batch is held",
+                       [&] { return store.GetPendingEnd() == store.log().end().address; });
+    network.IsolateHost(primary->name());
     ASSERT_TRUE(store.is_writing());
     store.AppendShardChange({});
     scenario.InjectFault(FaultKind::kConnectionReset, *primary, 0s);

@@ -51,6 +51,17 @@ void Scenario::RunUntilProbe(std::string_view probe, FaultInjector::ProbeAction 
   PINKV_CHECK(has_run, "no node reached {}{}", probe, DescribeState());
 }
 
+void Scenario::RequireEtcdForElections() {
+  metadata().SetWritable(false);
+  auto [record, revision] = GetView().shards.at(source_shard_);
+  record.node_count = 0;
+  MetadataTransaction transaction;
+  AddSwap(transaction, record, revision);
+  PINKV_CHECK(metadata().Commit(transaction));
+  RunFor(20ms);
+  metadata().SetWritable(true);
+}
+
 uint64_t Scenario::GetProbeCount(std::string_view probe) {
   const auto entry = simulation().probe_counts().find(probe);
   return entry == simulation().probe_counts().end() ? 0 : entry->second;

@@ -24,6 +24,10 @@ class Scenario : public CheckedCluster {
   // Aborts if the fault cannot be injected.
   void InjectFault(FaultKind kind, SimulatedNode& node, Duration duration);
 
+  // Gives the source shard the record of a cluster that has just been upgraded, under which every
+  // election needs etcd. Its primary changes that back as soon as it can write to etcd.
+  void RequireEtcdForElections();
+
   // The scenario's slot is that of the first hash tag. The source shard is its initial owner.
   SlotId slot() { return traffic().hash_tags().front().slot; }
   std::string MakeKey(std::string_view suffix);

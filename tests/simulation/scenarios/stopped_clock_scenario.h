@@ -15,9 +15,10 @@ using Pipeline = std::vector<std::vector<std::string_view>>;
 
 class StoppedClockScenario : public ClockScenario {
  public:
-  // Without etcd there is no failover.
+  // There is no failover until etcd is available again.
   explicit StoppedClockScenario(std::string_view name, uint32_t host_count = 0)
       : ClockScenario(name, {.node_count = 3, .shard_count = 1, .host_count = host_count}) {
+    RequireEtcdForElections();
     metadata().SetAvailable(false);
   }
 
@@ -58,6 +59,7 @@ class StoppedClockScenario : public ClockScenario {
       SubmitAdminCommand({"failover", "0", shared_nodes[1]->name()});
       WaitUntil("the primary has moved", [&] { return &GetPrimary() == shared_nodes[1]; });
       RunFor(1s);
+      RequireEtcdForElections();
       metadata().SetAvailable(false);
     }
     return *shared_nodes[0];
