@@ -39,7 +39,7 @@ class IoOffload {
  private:
   static constexpr Duration kWindow = 8ms;
   // What each operation would have cost the thread itself.
-  static constexpr Duration kSendDuration = 8us;
+  static constexpr Duration kSendDuration = 6us;
   static constexpr Duration kReadDuration = 5us;
 
   void SetBusy(bool is_busy);
