@@ -1,6 +1,7 @@
 // Commands on all keys of a shard or of a slot. The seed port has no keys, and refuses them.
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <limits>
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "server/commands/scan_options.h"
 #include "server/connection/client_session.h"
 #include "server/connection/scan_cursor.h"
+#include "storage/store/scan_position.h"
 
 namespace pinkv {
 namespace {
@@ -284,34 +286,50 @@ Task<Status> HandleKeys(ServerRequest& request) {
 
 // Selects a slot with a probability proportional to its key count.
 SlotId SelectRandomSlot(const Store& store, uint64_t random_bits) {
-  uint64_t rank = random_bits % std::max<uint64_t>(store.GetStatistics().key_count, 1);
-  for (const SlotId slot : store.owned_slots().ToVector()) {
-    if (rank < store.CountKeys(slot)) return slot;
-    rank -= store.CountKeys(slot);
+  uint64_t rank = random_bits % std::max<uint64_t>(store.CountKeysIn(SlotSet::All()), 1);
+  SlotId slot;
+  for (uint16_t width = kSlotCount / 2; width > 0; width /= 2) {
+    const SlotId last_slot{static_cast<uint16_t>(slot.value + width - 1)};
+    const uint64_t count = store.CountKeysIn(SlotSet(slot, last_slot));
+    if (rank < count) continue;
+    rank -= count;
+    slot.value += width;
   }
-  return {};
+  return slot;
 }
 
 Task<Status> HandleRandomKey(ServerRequest& request) {
-  constexpr uint64_t kSampleSize = 16;
+  // Each name may need a disk read. One name alone would favor the keys that follow large gaps.
+  constexpr uint64_t kSampleSize = 4;
   CO_RETURN_IF_ERROR(co_await WaitForCurrentData(request));
   Runtime& runtime = request.context.runtime;
   const SlotId slot = SelectRandomSlot(request.context.copy->store, runtime.GetRandom());
-  // All keys of the selected slot may have expired.
+  const uint64_t slot_cursor = uint64_t{slot.value} << 32;
+  const uint64_t position = AlignDown(runtime.GetRandom() >> 32, kScanCursorAlignment);
+  std::vector<std::string> names;
+  const auto add_name = [&](std::string_view name) {
+    if (std::ranges::find(names, name) == names.end()) names.emplace_back(name);
+    return names.size() < kSampleSize;
+  };
+  const auto discard_names = [&] { names.clear(); };
+  // The sample wraps around at the end of the slot.
+  for (const uint64_t cursor : {slot_cursor | position, slot_cursor}) {
+    if (names.size() == kSampleSize) break;
+    CO_RETURN_IF_ERROR(co_await VisitKeysOfWholeSlots(request, SlotSet(slot), cursor,
+                                                      {.count = kSampleSize - names.size()},
+                                                      discard_names, add_name));
+  }
+  // The sampled keys may have expired, and so may all keys of the slot.
   for (const SlotSet& slots : {SlotSet(slot), SlotSet::All()}) {
-    std::vector<std::string> names;
-    const auto add_name = [&](std::string_view name) {
-      names.emplace_back(name);
-      return names.size() < kSampleSize;
-    };
-    const auto discard_names = [&] { names.clear(); };
+    if (!names.empty()) break;
     CO_RETURN_IF_ERROR(co_await VisitKeysOfWholeSlots(request, slots, 0, {.count = kAllKeyCount},
                                                       discard_names, add_name));
-    if (names.empty()) continue;
-    request.reply.WriteBulkString(names[runtime.GetRandom() % names.size()]);
-    co_return {};
   }
-  request.reply.WriteNull();
+  if (names.empty()) {
+    request.reply.WriteNull();
+  } else {
+    request.reply.WriteBulkString(names[runtime.GetRandom() % names.size()]);
+  }
   co_return {};
 }
 

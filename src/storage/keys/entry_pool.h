@@ -43,6 +43,10 @@ class EntryPool {
   }
   uint64_t memory_bytes() const { return memory_bytes_; }
 
+  // While it is false, no table of the pool has an uncertain key.
+  bool has_had_uncertain_key() const { return has_had_uncertain_key_; }
+  void RecordUncertainKey() { has_had_uncertain_key_ = true; }
+
  private:
   struct CapacityClass {
     std::vector<EntryArray*> arrays;  // In allocation order of their memory.
@@ -56,6 +60,7 @@ class EntryPool {
   std::vector<MemoryBlock> offered_pages_;
   std::vector<KeyEntry> scratch_;
   uint64_t memory_bytes_ = 0;
+  bool has_had_uncertain_key_ = false;
 };
 
 }  // namespace pinkv

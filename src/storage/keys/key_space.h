@@ -75,6 +75,7 @@ class KeySpace {
 
   StorageContext& context() const { return context_; }
   EntryPool& pool() { return pool_; }
+  const EntryPool& pool() const { return pool_; }
   SlotTables& tables() { return tables_; }
   const SlotTables& tables() const { return tables_; }
   SegmentSet& segments() { return segments_; }

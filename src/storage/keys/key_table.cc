@@ -133,7 +133,7 @@ void KeyTable::InsertSorted(std::span<const KeyEntry> entries, EntryVisitor visi
   for (const KeyEntry& entry : entries) {
     const auto expiry = static_cast<UnixMillis>(entry.expiry_field);
     expiring_count += expiry != kNoExpiry ? 1 : 0;
-    if (entry.is_uncertain()) ++uncertain_key_count_;
+    if (entry.is_uncertain()) CountUncertainKey();
     earliest_expiry = std::min(earliest_expiry, expiry != kNoExpiry ? expiry : kMaxUnixMillis);
   }
   expiring_key_count_ += expiring_count;
@@ -224,7 +224,7 @@ void KeyTable::SetInfo(KeyEntry& entry, const KeyInfo& info) {
   entry.type = static_cast<uint64_t>(info.type);
   if (FitsInEntry(info)) {
     entry.expiry_field = info.expiry;
-    if (entry.is_uncertain()) ++uncertain_key_count_;
+    if (entry.is_uncertain()) CountUncertainKey();
     return;
   }
   entry.expiry_field = KeyEntry::kExtended;

@@ -118,6 +118,10 @@ class alignas(kCacheLineBytes) KeyTable {
   void SplitNextPartition();
   KeyInfo GetExtendedInfo(const KeyEntry& entry) const;
   void ClearInfo(const KeyEntry& entry);
+  void CountUncertainKey() {
+    ++uncertain_key_count_;
+    pool_.RecordUncertainKey();
+  }
   void AccountMemory();
 
   // A lookup or an overwrite uses only the first cache line, which ends before key_count_.

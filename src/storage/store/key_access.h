@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "base/slots.h"
 #include "runtime/async/task.h"
 #include "storage/keys/value_load_listener.h"
 
@@ -41,6 +42,7 @@ class KeyAccess {
 
   // Includes expired keys whose deletion is not applied yet. 0 unless the slot is owned.
   virtual uint64_t CountKeys(SlotId slot) const = 0;
+  virtual uint64_t CountKeysIn(const SlotSet& slots) const = 0;
   // True while CountLiveKeys waits for the PendingExpiryUpdate of a write that began after it.
   virtual bool IsKeyCountBlocked() const = 0;
   // Called whenever a replica reports that.

@@ -159,6 +159,7 @@ Task<Status> ReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCach
 }
 
 Status CheckKeysAreCertain(const KeyIndex& keys, const SlotSet& slots) {
+  if (!keys.space().pool().has_had_uncertain_key()) return {};
   for (const SlotId slot : slots.ToVector()) {
     const KeyTable* table = keys.space().tables().FindTable(slot);
     if (table != nullptr && table->has_uncertain_keys()) return MakeUncertainKeyError(slot);

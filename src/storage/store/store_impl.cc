@@ -47,6 +47,10 @@ uint64_t StoreImpl::CountKeys(SlotId slot) const {
   return GetSlotAccess(slot) == SlotAccess::kNotOwned ? 0 : core_.keys->CountKeys(slot);
 }
 
+uint64_t StoreImpl::CountKeysIn(const SlotSet& slots) const {
+  return core_.IsReadable() ? core_.keys->CountKeysIn(slots & owned_slots()) : 0;
+}
+
 Task<Result<Buffer>> StoreImpl::ReadBatches(LogAddress address, size_t max_bytes) {
   CO_RETURN_IF_ERROR(core_.CheckHealthy());
   if (is_replacing_log_ || address < log().first_streamable_address() ||

@@ -88,6 +88,7 @@ class StoreImpl final : public Store, private RetainedLog {
   void PrefetchMembers(SlotId slot, const KeyDigest& digest,
                        std::span<const MemberLookup> lookups) override;
   uint64_t CountKeys(SlotId slot) const override;
+  uint64_t CountKeysIn(const SlotSet& slots) const override;
   bool IsKeyCountBlocked() const override { return !starved_key_counts_.is_idle(); }
   void RecordStarvedReplicaKeyCount() override;
   bool AreLongWritesDelayed() const override;

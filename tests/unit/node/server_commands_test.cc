@@ -82,6 +82,18 @@ TEST_F(ServerCommandsTest, KillsAnotherConnection) {
   EXPECT_EQ(client.Receive(), kClosed);
 }
 
+TEST_F(ServerCommandsTest, RandomKeyReachesEveryKeyOfLargeAndSmallSlots) {
+  TestClient client = Connect(GetPrimary());
+  std::set<std::string> keys = {"b", "c"};
+  for (int index = 0; index < 40; ++index) keys.insert(fmt::format("{{b}}{}", index));
+  for (const std::string& key : keys) ASSERT_EQ(client.Call("SET " + key + " 1"), "OK");
+  std::set<std::string> returned_keys;
+  for (int count = 0; count < 20'000 && returned_keys.size() < keys.size(); ++count) {
+    returned_keys.insert(client.Call("RANDOMKEY"));
+  }
+  EXPECT_EQ(returned_keys, keys);
+}
+
 TEST_F(ServerCommandsTest, KeylessReadsSeePipelinedWrites) {
   ExpectReplies(GetPrimary(), {{"SET b 1", "OK"},
                                {"RANDOMKEY", "b"},
