@@ -49,3 +49,5 @@ SET of 100 KB was refused. A read could wait for memory instead, but the last su
 
 Concurrent large replies can also exceed `memory`,
 because the value that is being read and the free heap memory come on top of the client memory's minimum.
+
+**Fourth attempt, which closes it for many clients.** See [the memory of many clients](memory-of-many-clients.md).

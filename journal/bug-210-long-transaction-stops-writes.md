@@ -31,3 +31,8 @@ Bug 105's script holds, and peaked at 235 of 256 MiB.
 wait for the transactions. Ending that needs a memtable that frees the moved records before its flush. `long_transactions_stop_writes.py` in tests/known_bugs shows it with 60 MiB of members.
 
 **Cost.** Each such rotation holds those requests for 0.3 s per 100,000 staged members, and longer while their number still changes. Throughput was not measured.
+
+**Third fix, which closes it.** Once a member write has waited for a second on a rotation that cannot start, the script or block with the most
+staged members is rolled back with an error, if they take 8 MiB or more. A single command is left alone, because it ends by itself. So a block
+of over 350,000 members that takes longer than that now fails on a shard with other busy collections, where it used to stop them.
+`OverloadTest.ScriptThatStopsMemberWritesIsRolledBack` replaces the expected failure.

@@ -24,3 +24,7 @@ and loads one range at a time, and prefaults no pages. The peak was then 50 to 5
 
 Smaller outputs would count as small segments and be merged again. Not tried: pausing the compaction during a digest, and a flush without huge pages.
 The expected failure is `first_verify_exceeds_memory.py`.
+
+**Pausing the compaction during a digest, not kept.** The peaks were 67, 67 and 72 MiB. The node is at 61 MiB before the `verify` starts: 21 MiB of index,
+19 MiB of mapped program files, and 21 MiB of other heap. The checkpoint adds 9 MiB within 50 ms, before any compaction. So the cause is the fixed
+reserve of 24 MiB, which is less than an idle process needs. Raising it would lower the number of keys that a small node accepts.

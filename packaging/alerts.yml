@@ -80,7 +80,7 @@ groups:
       - alert: PinkvRequestsFail
         expr: >
           sum by (shard)
-            (rate(pinkv_copy_errors_total{code=~"CLUSTERDOWN|TRYAGAIN|UNKNOWNOUTCOME"}[2m])) > 0
+            (rate(pinkv_copy_errors_total{code=~"CLUSTERDOWN|TRYAGAIN.*|UNKNOWNOUTCOME"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Shard {{ $labels.shard }} keeps failing requests; see pinkv top"}

@@ -5,10 +5,13 @@
 namespace pinkv::bench {
 namespace {
 
-// Whether an error reply guarantees that the command was not executed, and is worth a retry.
+// It answers the connection, and not a request.
+constexpr std::string_view kConnectionRefusal = "ERR max number of clients reached";
+
+// Whether an error reply guarantees that the command was not executed.
 bool IsRefusal(std::string_view error) {
-  constexpr std::string_view kCodes[] = {"MOVED",   "ASK",      "TRYAGAIN",  "CLUSTERDOWN",
-                                         "LOADING", "READONLY", "MASTERDOWN"};
+  constexpr std::string_view kCodes[] = {"MOVED",       "ASK",     "TRYAGAIN", "TRYAGAINLATER",
+                                         "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN"};
   return std::ranges::count(kCodes, error.substr(0, error.find(' '))) > 0;
 }
 
@@ -91,6 +94,9 @@ Status Connection::ProcessInput() {
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<ReplyView> reply, parser_.Parse(input.substr(offset)));
     if (!reply) break;
+    if (reply->type() == ReplyType::kError && reply->text() == kConnectionRefusal) {
+      return MakeError(ErrorCode::kUnavailable, "{}", kConnectionRefusal);
+    }
     if (is_idle()) {
       return MakeError(ErrorCode::kMalformed, "reply {} matches no request", reply->ToString());
     }

@@ -225,6 +225,9 @@ void Worker::HandleRefusal(const AttemptResult& result) {
   const bool is_ask = result.error.starts_with("ASK ");
   const bool is_redirect = is_ask || result.error.starts_with("MOVED ");
   ++statistics_.events.counts[is_redirect ? kRedirect : kRefusal];
+  if (result.error.starts_with("TRYAGAINLATER ") && context_.model != ClientModel::kPooled) {
+    return FinishRequest(request, /*is_acknowledged=*/false, result.finished_at);
+  }
   if (!is_ask) monitor_.RequestRefresh();
   if (is_redirect) {
     const Result<Endpoint> target = ParseRedirectTarget(result.error, result.endpoint);

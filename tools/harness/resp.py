@@ -10,7 +10,7 @@ from typing import Any, Self
 
 SLOT_COUNT = 16384
 # These errors mean that the command was not executed.
-_RETRYABLE_CODES = frozenset({"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING"})
+_RETRYABLE_CODES = frozenset({"MOVED", "TRYAGAIN", "TRYAGAINLATER", "CLUSTERDOWN", "LOADING"})
 
 Argument = bytes | str | int | float
 

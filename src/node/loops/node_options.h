@@ -28,6 +28,7 @@ struct NodeOptions {
   std::string metrics_bind_address = "127.0.0.1";
   uint16_t port = 7000;
   uint64_t memory_bytes = 2 * kGiB;
+  uint64_t max_client_count = 10'000;         // Of each port.
   std::optional<uint64_t> lease_cap_bytes{};  // Nullopt: it follows the size of the disk.
   GroupCommitOptions group_commit;
   Duration checkpoint_interval = 120s;

@@ -292,9 +292,11 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
          co_await control_loop.CallOnAllLoops<std::vector<CopySample>>(SampleCopies)) {
       samples.insert(samples.end(), loop_samples.begin(), loop_samples.end());
     }
-    UpdateClientMemoryLimit(node.info, node.counters);
     const MemoryUsage usage = SumUsage(samples);
-    const uint64_t client_bytes = node.counters.client_memory.used_bytes();
+    node.counters.index_bytes = usage.index_bytes;
+    UpdateClientMemoryLimits(node.info, node.counters);
+    GrantClientMemory(node.info, node.counters, node.resident_bytes);
+    const uint64_t client_bytes = SumClientMemory(node.counters);
     pool.Update(interval, usage, client_bytes, node.resident_bytes);
     const MemoryShare share =
         ComputeMemoryShare(limit_bytes, usage.index_bytes, control_loop.closed_copy_details.size(),

@@ -121,9 +121,8 @@ Task<Status> Node::Run() {
 
 void Node::ApplyLimits(const NodeOptions& options) {
   state_.info.memory_limit_bytes = options.memory_bytes;
-  UpdateClientMemoryLimit(state_.info, state_.counters);
-  state_.counters.write_memory.set_limit_bytes(
-      std::max(kMinWriteMemoryBytes, options.memory_bytes / 8));
+  state_.info.max_connection_count = options.max_client_count;
+  UpdateClientMemoryLimits(state_.info, state_.counters);
   state_.disk_space.SetLeaseCap(options.lease_cap_bytes);
   state_.scheduler.SetTransferRates(options.max_transfer_bytes_per_second,
                                     options.min_transfer_bytes_per_second);

@@ -15,6 +15,8 @@
 
 namespace pinkv {
 
+class InputTimer;
+
 struct Endpoint {
   std::string host;  // A name or a numeric address.
   uint16_t port = 0;
@@ -63,6 +65,8 @@ class Socket {
   virtual void DisableReadAhead() {}
   // Lets a busy loop take this socket's input only at its InputTick. Precedes the first Receive.
   virtual void DeferInputToTick() {}
+  // Lives as long as the socket. Not null after DeferInputToTick, on a node's runtime.
+  virtual const InputTimer* FindInputTimer() const { return nullptr; }
   // Returns once the peer has closed at least its sending side, or the connection is broken. It may
   // run beside Receive. A close behind more input than the socket buffers is not noticed.
   virtual Task<> WaitForPeerClose() = 0;

@@ -34,6 +34,8 @@ struct SocketAddress {
 namespace {
 
 constexpr size_t kMaxAcceptsPerTurn = 16;
+constexpr Duration kMaxBacklogTime = 500ms;
+constexpr int kShortBacklogLength = 128;
 constexpr Duration kAcceptErrorDelay = 10ms;
 
 // On success the result is not empty, and IPv4 addresses come first. `missing_code` is the error
@@ -158,6 +160,7 @@ class PosixListener final : public Listener {
       FileDescriptor accepted(
           accept4(descriptor_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted.is_valid()) {
+        if (accept_count_ % kMaxAcceptsPerTurn == 0) ShortenBacklogIfLate(accepted.get());
         co_return network_.MakeSocket(std::move(accepted), peer.ToEndpoint());
       }
       if (const int error = errno; error != EAGAIN && error != EINTR && error != ECONNABORTED) {
@@ -166,6 +169,7 @@ class PosixListener final : public Listener {
         co_return MakeSystemError(ErrorCode::kUnavailable, error, "accept on",
                                   endpoint_.ToString());
       }
+      LengthenBacklog();
       co_await network_.WaitForEvents(descriptor_.get(), POLLIN);
     }
   }
@@ -173,10 +177,35 @@ class PosixListener final : public Listener {
   uint16_t port() const override { return endpoint_.port; }
 
  private:
+  // A client in the backlog has sent its request already. If it times out there and reconnects, a
+  // long backlog holds only clients that have left. Beyond a short one they wait in connect
+  // instead.
+  void ShortenBacklogIfLate(int accepted_descriptor) {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(accepted_descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+    // Nothing has been sent since the handshake.
+    if (info.tcpi_last_data_sent * 1ms > kMaxBacklogTime) SetBacklog(kShortBacklogLength);
+  }
+
+  // Called when the backlog is empty. It doubles for each interval since its last change.
+  void LengthenBacklog() {
+    if (backlog_length_ == SOMAXCONN) return;
+    const int64_t count = (network_.executor_.Now() - backlog_change_time_) / kMaxBacklogTime;
+    if (count > 0) SetBacklog(std::min(backlog_length_ << std::min<int64_t>(count, 8), SOMAXCONN));
+  }
+
+  void SetBacklog(int length) {
+    backlog_change_time_ = network_.executor_.Now();
+    if (std::exchange(backlog_length_, length) != length) listen(descriptor_.get(), length);
+  }
+
   PosixNetwork& network_;
   FileDescriptor descriptor_;
   Endpoint endpoint_;
   size_t accept_count_ = 0;
+  int backlog_length_ = SOMAXCONN;
+  MonotonicTime backlog_change_time_;
 };
 
 PosixNetwork::PosixNetwork(Runtime& runtime) : executor_(runtime) {}

@@ -124,6 +124,7 @@ class TlsSocket final : public Socket {
 
   std::string_view input() const override { return input_.view(); }
   void Consume(size_t size) override { input_.Consume(size); }
+  const InputTimer* FindInputTimer() const override { return transport_->FindInputTimer(); }
   Task<> WaitForPeerClose() override { return transport_->WaitForPeerClose(); }
 
   void Send(std::string_view bytes) override {

@@ -76,7 +76,10 @@ void EventLoop::RequestInputWakeup() {
 
 void EventLoop::TakeInput(Duration unix_time) {
   sockets_.StartTurn();
-  if (tick_.StartTurn(Now(), unix_time)) input_.DispatchInput();
+  if (tick_.StartTurn(Now(), unix_time)) {
+    input_.DispatchInput();
+    sockets_.RecordPoll();
+  }
   if (!has_posted_) return;
   const std::lock_guard lock(mutex_);
   taken_.swap(posted_);

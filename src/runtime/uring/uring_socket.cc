@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "base/memory_block.h"
+#include "runtime/async/input_timer.h"
 #include "runtime/async/memory_pool.h"
 #include "runtime/async/socket_buffers.h"
 #include "runtime/async/synchronization.h"
@@ -28,6 +29,8 @@ constexpr size_t kMaxPolledBytesPerTurn = 4 * kMiB;
 // ahead, and the kernel's flow control slows the senders.
 constexpr size_t kMaxPolledInputBytes = 16 * kMiB;
 constexpr size_t kMinReadAheadBytes = 4 * kKiB;
+// Exceeds the resolution of the kernel's time.
+constexpr Duration kMinBacklogTime = 20ms;
 // Waking a send thread, and then the loop, costs about as much as four sends.
 constexpr size_t kMinOffloadedSocketCount = 8;
 constexpr size_t kSendsPerJob = 40;
@@ -35,7 +38,7 @@ constexpr size_t kSendsPerJob = 40;
 constexpr size_t kMaxBacklogPerSendThread = 128;
 
 // The members that receiving and sending use.
-constexpr ptrdiff_t kHotConnectionBytes = 7 * kCacheLineBytes;
+constexpr ptrdiff_t kHotConnectionBytes = 9 * kCacheLineBytes;
 
 // Holds the UringSocket, so that a caller who prefetches the bytes at a Socket gets both objects.
 struct SocketStorage {
@@ -90,13 +93,24 @@ class UringConnection final : private InputHandler,
   void DeferInputToTick() {
     PINKV_CHECK(!is_receiving_, "the socket is receiving already");
     is_polled_ = true;
-    if (!group_.poller_.AddSocket(descriptor_.get(), *this)) FinishInput(errno);
+    if (!group_.poller_.AddSocket(descriptor_.get(), *this)) return FinishInput(errno);
+    // Its first requests may have waited in the listener's backlog.
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    if (const Duration age = info.tcpi_last_data_recv * 1ms; age >= kMinBacklogTime) {
+      const MonotonicTime arrival_time = group_.runtime_.Now() - age;
+      timer_.RecordArrival(arrival_time, arrival_time);
+      has_unread_input_ = true;
+    }
   }
 
   void HandleInput(bool is_closing) override {
     __builtin_prefetch(listener_);
     PrefetchMemory(this, 0, kHotConnectionBytes);
-    has_unread_input_ = true;
+    if (!std::exchange(has_unread_input_, true)) {
+      timer_.RecordArrival(group_.runtime_.Now(), group_.last_poll_time_);
+    }
     is_peer_closing_ |= is_closing;
     if (!is_input_finished_) ReceiveAvailable();
   }
@@ -111,10 +125,12 @@ class UringConnection final : private InputHandler,
       if (count == 0 || (count < 0 && errno != EAGAIN)) return FinishInput(count == 0 ? 0 : errno);
       has_unread_input_ = std::cmp_equal(count, size) || (count > 0 && is_peer_closing_);
       if (count < 0) return;
+      timer_.RecordRead(group_.runtime_.Now());
       AddInput({buffer.data(), static_cast<size_t>(count)});
       group_.turn_input_bytes_ += count;
       CountPolledInput(counted_input_bytes_ + count);
     }
+    if (has_unread_input_) timer_.RecordThrottling();
   }
 
   // The limit grows with an incomplete request, which its reader charges to a memory limit.
@@ -149,6 +165,7 @@ class UringConnection final : private InputHandler,
       return is_input_finished_ ? ReceiveOutcome::kEnded : ReceiveOutcome::kPending;
     }
     input_.Publish();
+    timer_.PublishInput();
     return ReceiveOutcome::kReceived;
   }
 
@@ -297,6 +314,7 @@ class UringConnection final : private InputHandler,
   OutputQueue output_;
   Notifier output_changed_;
   InputBuffer input_;
+  InputTimer timer_;                          // Of a polled socket.
   std::span<char>* direct_output_ = nullptr;  // Of ReceiveInto. `input_` is empty while it is set.
   Notifier input_changed_;
   Notifier peer_closed_;
@@ -347,6 +365,9 @@ class UringSocket final : public Socket {
   }
 
   void DeferInputToTick() override { connection_.DeferInputToTick(); }
+  const InputTimer* FindInputTimer() const override {
+    return connection_.is_polled_ ? &connection_.timer_ : nullptr;
+  }
   void DisableReadAhead() override { connection_.reads_ahead_ = false; }
 
   std::string_view input() const override { return connection_.input_.view(); }

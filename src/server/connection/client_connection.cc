@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "runtime/async/combinators.h"
 #include "server/connection/connection_guards.h"
 #include "server/connection/request_pipeline.h"
 
@@ -10,6 +11,18 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kLingerIdleTimeout = 50ms;
+
+enum class Ending { kClosed, kDropped };
+
+Task<Ending> SendReplies(ClientSession& session) {
+  co_await session.replies.SendUntilClosed();
+  co_return Ending::kClosed;
+}
+
+Task<Ending> WaitUntilDropped(ClientSession& session) {
+  co_await session.dropped.Wait();
+  co_return Ending::kDropped;
+}
 
 // The session's reservation ends with it, but its unread replies remain.
 Task<> ChargeUnreadOutput(ClientContext& context, const Socket& socket,
@@ -28,11 +41,16 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
     ClientSession session(port, socket, client_id);
     RequestPipeline pipeline(session);
     TaskScope scope(runtime, &port.request_group);
-    scope.Spawn(CancelAbandonedReads(session));
-    co_await session.replies.SendUntilClosed();
+    scope.Spawn(CancelAbandonedRequests(session));
+    if (co_await Race(runtime, SendReplies(session), WaitUntilDropped(session)) == Ending::kDropped)
+      co_return;
   }
-  MemoryReservation reservation(port.context.counters.client_memory);
-  reservation.Resize(socket.queued_output_bytes());
+  MemoryReservation reservation(port.context.counters.client_memory,
+                                MemoryReservation::kSmallStepBytes);
+  // Larger output is charged already.
+  const size_t output_bytes = socket.queued_output_bytes();
+  if (output_bytes <= kMaxUnchargedBytes && !reservation.TryResize(output_bytes)) co_return;
+  reservation.Resize(output_bytes);
   TaskScope scope(runtime);
   scope.Spawn(ChargeUnreadOutput(port.context, socket, reservation));
   co_await FinishOutput(runtime, socket);

@@ -22,8 +22,9 @@ struct ClientPort;
 inline constexpr uint64_t kMinClientMemoryBytes = 144 * kMiB;
 // Admits the largest transaction beside small ones.
 inline constexpr uint64_t kMinWriteMemoryBytes = 256 * kMiB;
+inline constexpr uint64_t kMinSmallBufferMemoryBytes = 8 * kMiB;
 
-// Constant while the node runs, except for the atomic member.
+// Constant while the node runs, except for the atomic members.
 struct NodeInfo {
   std::string name;
   std::string zone;
@@ -32,6 +33,7 @@ struct NodeInfo {
   int64_t process_id = 0;
   UnixMillis started_at = 0;
   std::atomic<uint64_t> memory_limit_bytes = 0;
+  std::atomic<uint64_t> max_connection_count = 10'000;  // Of each port.
   size_t thread_count = 0;
   NodeSecurity security;
   std::string keyspace_events{};  // Applies until CONFIG SET has stored a value.
@@ -45,6 +47,11 @@ struct NodeCounters {
   MemoryQuota client_memory{kMinClientMemoryBytes};
   // The writes of running transactions. A request is in `client_memory` meanwhile.
   MemoryQuota write_memory{kMinWriteMemoryBytes};
+  MemoryQuota small_buffer_memory{kMinSmallBufferMemoryBytes};  // See SmallBufferMonitor.
+  MemoryQuota connection_memory{UINT64_MAX};                    // What an idle one takes.
+  std::atomic<uint64_t> index_bytes = 0;                        // Of all copies.
+  // What SumClientMemory may reach before the caches have had the time to shrink.
+  std::atomic<uint64_t> granted_client_bytes = UINT64_MAX;
   LoginThrottle login_throttle;
   MessageBroker message_broker;
 };
@@ -68,7 +75,6 @@ struct ClientContext {
   // Outlives the port. See ScriptEngine. Null if the port belongs to no node.
   TaskScope* script_closing_scope = nullptr;
   const std::atomic<uint64_t>* resident_bytes = nullptr;  // Of the process. May be null.
-  size_t max_connection_count = 10000;                    // Of this port.
   ConditionScope conditions{};                            // On the seed port.
 };
 

@@ -11,6 +11,8 @@ constexpr uint64_t kBytesPerConnection = 12 * kKiB;
 // the first kReservedConnectionCount connections.
 constexpr uint64_t kReservedBytes = 112 * kMiB;
 constexpr uint64_t kReservedConnectionCount = 1000;
+constexpr uint64_t kMinGrantBytes = kMiB;
+constexpr uint64_t kMinConnectionMemoryBytes = 8 * kMiB;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -26,9 +28,29 @@ uint64_t ComputeClientMemoryLimit(uint64_t memory_bytes, uint64_t connection_cou
                   kMinClientMemoryBytes - std::min(excess_bytes, kMinClientMemoryBytes / 2));
 }
 
-void UpdateClientMemoryLimit(const NodeInfo& node, NodeCounters& counters) {
+void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters) {
+  const uint64_t memory_bytes = node.memory_limit_bytes;
+  const uint64_t free_bytes = SubtractSaturating(memory_bytes, counters.index_bytes);
   counters.client_memory.set_limit_bytes(
-      ComputeClientMemoryLimit(node.memory_limit_bytes, counters.open_connection_count));
+      ComputeClientMemoryLimit(memory_bytes, counters.open_connection_count));
+  counters.write_memory.set_limit_bytes(std::max(kMinWriteMemoryBytes, memory_bytes / 8));
+  counters.small_buffer_memory.set_limit_bytes(
+      std::max(kMinSmallBufferMemoryBytes, free_bytes / 8));
+  counters.connection_memory.set_limit_bytes(std::max(kMinConnectionMemoryBytes, free_bytes / 3));
 }
+
+// The resident size shows the memory of the connections themselves, which changes slowly.
+uint64_t SumClientMemory(const NodeCounters& counters) {
+  return counters.client_memory.used_bytes() + counters.small_buffer_memory.used_bytes();
+}
+
+// A reply is in two buffers for a moment, and leaves free heap memory behind.
+void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes) {
+  const uint64_t headroom_bytes = SubtractSaturating(node.memory_limit_bytes, resident_bytes);
+  counters.granted_client_bytes =
+      SumClientMemory(counters) + std::max(headroom_bytes / 2, kMinGrantBytes);
+}
+
+uint64_t EstimateConnectionBytes(bool uses_tls) { return uses_tls ? 32 * kKiB : 8 * kKiB; }
 
 }  // namespace pinkv

@@ -1,4 +1,5 @@
-// The limit of a node's client memory. See journal/client-memory.md.
+// Divides a node's memory among the quotas of its clients. Nothing else sets their limits. See
+// journal/client-memory.md and journal/memory-of-many-clients.md.
 #pragma once
 
 #include "server/connection/client_context.h"
@@ -9,8 +10,15 @@ namespace pinkv {
 // beside thousands of connections, their own uncharged memory takes up to half of it.
 uint64_t ComputeClientMemoryLimit(uint64_t memory_bytes, uint64_t connection_count);
 
-// Applies that limit. Concurrent calls may leave an outdated one, so it is also called
-// periodically.
-void UpdateClientMemoryLimit(const NodeInfo& node, NodeCounters& counters);
+// Sets the limits of all quotas in `counters`. Concurrent calls may leave outdated ones, so it is
+// also called periodically.
+void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters);
+// What the caches and buffers of the copies have to leave for the clients.
+uint64_t SumClientMemory(const NodeCounters& counters);
+// Sets NodeCounters::granted_client_bytes. Called whenever the caches are resized.
+void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes);
+
+// Its part of NodeCounters::connection_memory.
+uint64_t EstimateConnectionBytes(bool uses_tls);
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "runtime/async/combinators.h"
 #include "server/connection/connection_admission.h"
 #include "server/connection/connection_guards.h"
 #include "server/connection/field_expiry.h"
@@ -38,6 +39,25 @@ bool AwaitsGlideRefresh(const ClientPort& port) {
          });
 }
 
+// Never returns.
+Task<Status> AcceptClients(ClientContext& context, Listener& listener,
+                           ConnectionAdmission& admission) {
+  bool is_failing = false;
+  while (true) {
+    Result<std::unique_ptr<Socket>> socket = co_await listener.Accept();
+    const bool was_failing = std::exchange(is_failing, !socket);
+    if (socket) {
+      co_await admission.AddConnection(std::move(*socket));
+      continue;
+    }
+    admission.RecordRefusal(socket.error());
+    if (!was_failing) {
+      LogWarning("cannot accept a client on port {}: {}", listener.port(), socket.error());
+    }
+    co_await context.runtime.Sleep(kAcceptRetryDelay);
+  }
+}
+
 }  // namespace
 
 Task<> ServeClients(ClientContext& context, Listener& listener) {
@@ -58,20 +78,8 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
   }
   if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));
   ConnectionAdmission admission(port);
-  bool is_failing = false;
-  while (true) {
-    Result<std::unique_ptr<Socket>> socket = co_await listener.Accept();
-    const bool was_failing = std::exchange(is_failing, !socket);
-    if (socket) {
-      co_await admission.AddConnection(std::move(*socket));
-      continue;
-    }
-    admission.RecordRefusal(socket.error());
-    if (!was_failing) {
-      LogWarning("cannot accept a client on port {}: {}", listener.port(), socket.error());
-    }
-    co_await context.runtime.Sleep(kAcceptRetryDelay);
-  }
+  (void)co_await RunInGroup(context.runtime, admission.setup_group(),
+                            AcceptClients(context, listener, admission));
 }
 
 Task<Status> DrainClients(Runtime& runtime, const std::vector<const ClientPort*>& ports) {

@@ -6,6 +6,7 @@ namespace pinkv {
 
 void ClientSession::RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
                                   bool starts_draining) {
+  if (refusal.is_overload) return shedder.RecordRefusal(slot, refusal);
   if (refusal.is_redirect && !starts_draining && NeedsTwoStepDrain(*this)) {
     replies.HoldRunningReply(port.context.copy->stop_time + kHeldRedirectDelay);
   }
@@ -19,6 +20,7 @@ void ClientSession::AddPush(absl::FunctionRef<void(ReplyWriter&)> write) {
   ReplyWriter push(bytes, protocol);
   write(push);
   replies.AddPush(bytes);
+  port.small_buffers.CountBytes(bytes.size());
 }
 
 int64_t ClientSession::GetTrackingRedirect() const {

@@ -13,6 +13,7 @@
 #include "server/connection/access_control.h"
 #include "server/connection/blocked_clients.h"
 #include "server/connection/exec_effects.h"
+#include "server/connection/load_shedder.h"
 #include "server/connection/port_observer.h"
 #include "server/connection/reply_queue.h"
 #include "server/connection/request_batch.h"
@@ -20,6 +21,7 @@
 #include "server/connection/request_statistics.h"
 #include "server/connection/server_command.h"
 #include "server/connection/slow_log.h"
+#include "server/connection/small_buffer_monitor.h"
 #include "server/connection/topology_cache.h"
 #include "server/execution/request_executor.h"
 #include "server/pubsub/subscriber_hub.h"
@@ -60,10 +62,14 @@ struct ClientPort {
   WaiterQueues waiter_queues;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
+  uint64_t dropped_connection_count = 0;
   uint64_t http_connection_count = 0;
   MonotonicTime next_http_log_time = MonotonicTime::min();
   LoadCounts load_counts{.slot_loads =
                              context.copy != nullptr ? &context.copy->slot_loads : nullptr};
+  DrainTimeEstimator load_drain_time;
+  DrainTimeEstimator read_drain_time;
+  DrainTimeEstimator commit_drain_time;
   uint64_t seed_request_count = 0;
   uint64_t& request_count =
       context.copy != nullptr ? context.copy->request_count : seed_request_count;
@@ -71,6 +77,7 @@ struct ClientPort {
   SchedulingGroup request_group;
   // See RunAsDiscovery.
   SchedulingGroup discovery_group{SchedulingGroup::kDefaultWeight / 2};
+  SmallBufferMonitor small_buffers{*this, context.runtime, context.counters.small_buffer_memory};
   RequestListPool request_lists;
   RequestScheduler scheduler{context.runtime, FindStore(), request_group};
   RequestExecutor executor{context.runtime, router, context.copy, context.counters.write_memory};
@@ -109,6 +116,7 @@ struct ClientSession final : ClientState {
       : port(port),
         socket(socket),
         replies(port.context, port.router, port.statistics, socket),
+        shedder(port, socket, replies, id),
         id(id) {
     port.sessions[id] = this;
   }
@@ -120,10 +128,12 @@ struct ClientSession final : ClientState {
   }
 
   const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const override {
-    return replies.FindRefusal(slot, role);
+    const Refusal* refusal = replies.FindRefusal(slot, role);
+    return refusal != nullptr ? refusal : shedder.FindRefusal(slot);
   }
   void RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
                      bool starts_draining) override;
+  bool TryRefuseBatch() override { return shedder.TryRefuseBatch(); }
   bool HasBarrierBefore(WriterGeneration generation) const override {
     return replies.HasBarrierBefore(generation);
   }
@@ -158,6 +168,10 @@ struct ClientSession final : ClientState {
   ClientPort& port;
   Socket& socket;
   ReplyQueue replies;
+  LoadShedder shedder;
+  OutputProgress output_progress;
+  size_t batch_bytes = 0;                  // Of the parsed requests, until all have executed.
+  Notifier dropped{port.context.runtime};  // Ends the connection at once, and discards its output.
   Protocol protocol = Protocol::kResp2;
   bool is_resp2_subscriber = false;  // It may send only a few commands.
   AccessControl access{port.context.node.security, port.context.runtime.Now()};

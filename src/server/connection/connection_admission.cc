@@ -16,6 +16,8 @@ namespace pinkv {
 namespace {
 
 constexpr char kTlsHandshakeRecordType = 22;
+// Leaves nine tenths of an overloaded loop to the requests of the established clients.
+constexpr uint32_t kOverloadedSetupWeight = SchedulingGroup::kDefaultWeight / 9;
 constexpr size_t kMaxExcessConnections = 256;
 constexpr Duration kFirstRequestTimeout = 1s;
 constexpr Duration kRefusalSampleInterval = 250ms;
@@ -25,12 +27,26 @@ constexpr auto kControlRequestPrefixes = std::to_array<std::string_view>(
     {"$5\r\nPINKV\r\n", "$4\r\nTIME\r\n", "$8\r\nNODEAUTH\r\n", "$4\r\nAUTH\r\n$5\r\nadmin\r\n"});
 constexpr size_t kMaxArrayHeaderBytes = 16;
 
+Task<bool> WaitForTurn(Runtime& runtime) {
+  co_await runtime.Yield();
+  co_return true;
+}
+
+Task<bool> WaitUntilClosed(Socket& socket) {
+  co_await socket.WaitForPeerClose();
+  co_return false;
+}
+
 // Tells a client that speaks RESP why it is refused. It could not decode a TLS alert.
 Task<Result<std::unique_ptr<Socket>>> AcceptTlsClient(Runtime& runtime,
                                                       std::unique_ptr<Socket> socket,
                                                       SharedTlsContext tls) {
   CO_RETURN_IF_ERROR(co_await socket->Receive());
   if (socket->input().starts_with(kTlsHandshakeRecordType)) {
+    // In a surge, most of the waiting clients may have timed out.
+    if (!co_await Race(runtime, WaitForTurn(runtime), WaitUntilClosed(*socket))) {
+      co_return MakeError(ErrorCode::kAborted, "the client has left before its TLS handshake");
+    }
     co_return co_await SecureAcceptedSocket(runtime, std::move(socket), std::move(tls));
   }
   socket->Send("-ERR this port requires TLS\r\n");
@@ -76,6 +92,9 @@ ConnectionAdmission::ConnectionAdmission(ClientPort& port)
       client_scope_(runtime_) {}
 
 Task<> ConnectionAdmission::AddConnection(std::unique_ptr<Socket> socket) {
+  const bool is_overloaded =
+      port_.executor.admission().overload_detector().IsOverloaded(runtime_.Now());
+  setup_group_.set_weight(is_overloaded ? kOverloadedSetupWeight : SchedulingGroup::kDefaultWeight);
   if (!budget_.CanAdmitClient() && !has_file_wait_timed_out_) co_await WaitForFilesToClose();
   const Status capacity = CheckCapacity();
   if (capacity) {
@@ -102,8 +121,14 @@ Task<> ConnectionAdmission::WaitForFilesToClose() {
 }
 
 Status ConnectionAdmission::CheckCapacity() const {
-  if (client_count_ >= port_.context.max_connection_count) {
+  if (client_count_ >= port_.context.node.max_connection_count) {
     return MakeError(ErrorCode::kLimitExceeded, "it has {} connections", client_count_.load());
+  }
+  const MemoryQuota& memory = port_.context.counters.connection_memory;
+  if (memory.used_bytes() >= memory.limit_bytes()) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the node's {} clients use all of `memory` that connections may take",
+                     budget_.client_count.load());
   }
   if (budget_.CanAdmitClient()) return {};
   return MakeError(ErrorCode::kLimitExceeded,
@@ -118,7 +143,9 @@ Task<> ConnectionAdmission::ServeClient(std::unique_ptr<Socket> socket,
   ++port_.connection_count;
   ++counters.open_connection_count;
   ++counters.accepted_connection_count;
-  UpdateClientMemoryLimit(port_.context.node, counters);
+  UpdateClientMemoryLimits(port_.context.node, counters);
+  MemoryReservation reservation(counters.connection_memory, MemoryReservation::kSmallStepBytes);
+  reservation.Resize(EstimateConnectionBytes(!!port_.context.node.security.client_tls));
   const absl::Cleanup count_close = [&] {
     --port_.connection_count;
     --counters.open_connection_count;
@@ -156,7 +183,7 @@ Task<std::unique_ptr<Socket>> ConnectionAdmission::PrepareSocket(std::unique_ptr
   const SharedTlsContext& tls = port_.context.node.security.client_tls;
   if (!tls) co_return socket;
   auto secured =
-      co_await RunInGroup(runtime_, handshake_group_,
+      co_await RunInGroup(runtime_, setup_group_,
                           WithTimeout(runtime_, kAuthenticationTimeout,
                                       AcceptTlsClient(runtime_, std::move(socket), tls)));
   if (secured) co_return std::move(*secured);

@@ -1,7 +1,7 @@
 // Decides which accepted connections a client port serves, and owns them.
 //
-// Beyond the port's limit, or the clients' share of the descriptors, it serves only other nodes and
-// administrators. Otherwise clients could make a healthy node fail its probes.
+// Beyond the port's limit, or the clients' share of the descriptors or the memory, it serves only
+// other nodes and administrators. Otherwise clients could make a healthy node fail its probes.
 #pragma once
 
 #include <memory>
@@ -15,6 +15,8 @@ class ConnectionAdmission {
  public:
   explicit ConnectionAdmission(ClientPort& port);
 
+  // Accepts and TLS handshakes share this part of a busy loop.
+  SchedulingGroup& setup_group() { return setup_group_; }
   // Returns once the connection has a task. One call at a time.
   Task<> AddConnection(std::unique_ptr<Socket> socket);
   // Raises the condition `connections_refused`.
@@ -37,7 +39,7 @@ class ConnectionAdmission {
   std::atomic<size_t> client_count_ = 0;  // Includes the tasks that have not started.
   Status seed_refusal_;                   // The latest one, until ReportSeedRefusals takes it.
   bool has_file_wait_timed_out_ = false;  // Until a client is admitted again.
-  SchedulingGroup handshake_group_;
+  SchedulingGroup setup_group_;
   TaskScope refusal_scope_;
   PendingConnections excess_connections_;
   TaskScope client_scope_;

@@ -16,7 +16,7 @@ constexpr Duration kHttpLogInterval = 1min;
 
 }  // namespace
 
-Task<> CancelAbandonedReads(ClientSession& session) {
+Task<> CancelAbandonedRequests(ClientSession& session) {
   Runtime& runtime = session.port.context.runtime;
   co_await session.socket.WaitForPeerClose();
   session.has_peer_closed = true;
@@ -32,7 +32,8 @@ Task<> CancelAbandonedReads(ClientSession& session) {
     if (std::exchange(observed_number, number) != number) {
       deadline = runtime.Now() + kAbandonedRequestTimeout;
     }
-    if (number && !session.MayWrite() && (is_broken || runtime.Now() >= deadline)) {
+    const bool is_cancellable = !number || !session.MayWrite() || session.is_request_queued;
+    if (is_cancellable && (is_broken || (number && runtime.Now() >= deadline))) {
       runtime.ReachProbe("client.abandoned_read_cancelled");
       co_return session.replies.Close();
     }

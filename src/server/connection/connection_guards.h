@@ -5,11 +5,11 @@
 
 namespace pinkv {
 
-// Closes the connection, which cancels its running request, if that only reads and the client has
-// left. A client that has merely shut down its sending side looks the same until a reply fails, so
-// each request has kAbandonedRequestTimeout to finish. Writes always finish. It also abandons
-// the watches and the blocking command of a client that has left.
-Task<> CancelAbandonedReads(ClientSession& session);
+// Closes the connection of a client that has left, which cancels its running request and all later
+// ones. A write that has begun to execute finishes first. A client that has merely shut down its
+// sending side looks the same until a reply fails, so each of its requests has
+// kAbandonedRequestTimeout. It also abandons the client's watches and its blocking command.
+Task<> CancelAbandonedRequests(ClientSession& session);
 inline constexpr Duration kAbandonedRequestTimeout = 1s;
 
 // Closes the connection without a reply. Logs at most one line per minute and port.

@@ -21,6 +21,7 @@ class InternalClient final : public ClientState {
   void RecordRefusal(std::optional<SlotId>, const Refusal&, bool) override {}
   bool HasBarrierBefore(WriterGeneration) const override { return false; }
   Task<> WaitForEarlierReplies() override { co_return; }
+  bool TryRefuseBatch() override { return false; }
   Task<Status> ExecuteObserved(const Command& command, CommandContext& context) override {
     return port_.observer.ExecuteWrite(/*client_id=*/0, command, context);
   }

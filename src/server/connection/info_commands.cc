@@ -45,7 +45,7 @@ void AppendClientsSection(const ClientPort& port, std::string& text) {
   AppendField(text, "blocked_clients", port.blocked_connection_count);
   AppendField(text, "tracking_clients", port.observer.tracking().client_count());
   AppendField(text, "pubsub_clients", port.client_subscribers.subscribers().size());
-  AppendField(text, "maxclients", port.context.max_connection_count);
+  AppendField(text, "maxclients", port.context.node.max_connection_count.load());
   AppendField(text, "pinkv_node_connected_clients",
               port.context.counters.open_connection_count.load());
 }
@@ -80,6 +80,10 @@ void AppendStatsSection(const ClientPort& port, std::string& text) {
   AppendField(text, "total_net_input_bytes", requests.input_bytes());
   AppendField(text, "total_net_output_bytes", requests.output_bytes());
   AppendField(text, "rejected_connections", port.rejected_connection_count);
+  AppendField(text, "evicted_clients", port.dropped_connection_count);
+  if (port.context.copy != nullptr) {
+    AppendField(text, "overload_refusals", port.context.copy->overload_refusal_count);
+  }
   Store* store = port.FindStore();
   const StorageCounters counters = store != nullptr ? store->context().counters : StorageCounters{};
   AppendField(text, "expired_keys", counters.expired_key_count);

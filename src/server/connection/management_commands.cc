@@ -17,7 +17,7 @@ Task<Status> HandleConfigGet(ServerRequest& request) {
       {"cluster-enabled", "yes"},
       {"cluster-require-full-coverage", "no"},
       {"databases", "1"},
-      {"maxclients", fmt::to_string(context.max_connection_count)},
+      {"maxclients", fmt::to_string(context.node.max_connection_count.load())},
       {"maxmemory", fmt::to_string(context.node.memory_limit_bytes.load())},
       {"maxmemory-policy", "noeviction"},
       {kKeyspaceEventsParameter, GetKeyEventClasses(context).ToString()},

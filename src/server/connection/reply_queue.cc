@@ -114,6 +114,7 @@ void ReplyQueue::AddPush(std::string_view message) {
     pushes_.push_back({.reply_count = reply_count});
   pushes_.back().bytes += message;
   push_bytes_ += message.size();
+  total_push_bytes_ += message.size();
   ChargeOutput();
   finished_.NotifyAll();
 }
@@ -192,6 +193,19 @@ void ReplyQueue::ChargeOutput() {
   peak_queued_bytes_ = queued_bytes == 0 ? 0 : std::max(peak_queued_bytes_, queued_bytes);
   const size_t socket_bytes = std::max(queued_bytes, std::min(peak_queued_bytes_, kMaxHeldBytes));
   output_reservation_.Resize(finished_size_ + push_bytes_ + socket_bytes);
+}
+
+size_t ReplyQueue::MeasureUnchargedBytes() const {
+  return std::min(bytes_.capacity() + push_bytes_ + socket_.queued_output_bytes(),
+                  kMaxUnchargedBytes) +
+         replies_.capacity() * sizeof(HeldReply);
+}
+
+void ReplyQueue::ReleaseIdleBuffers() {
+  // A held refusal is the last reply of its pipeline.
+  if (has_writer_ || replies_.size() > 1 || bytes_.size() > kMaxRetainedBytes) return;
+  bytes_.shrink_to_fit();
+  replies_.shrink_to_fit();
 }
 
 bool ReplyQueue::IsClientMemoryScarce() const {

@@ -88,8 +88,11 @@ class ReplyQueue final : private BarrierWatcher {
     return last_barrier_generation_ < generation && CountSentReplies() < barrier_end_number_;
   }
 
-  // Holds the redirect of the running request until `deadline`, or until the next call.
+  // Holds the refusal of the running request until `deadline`, or until the next call.
   void HoldRunningReply(MonotonicTime deadline);
+  void ReleaseHeldReply() {
+    if (std::exchange(held_reply_number_, std::nullopt)) finished_.NotifyAll();
+  }
 
   // For a request whose task has been cancelled, or that blocks. Has no effect between requests.
   void DiscardRunningReply();
@@ -120,6 +123,7 @@ class ReplyQueue final : private BarrierWatcher {
   // Returns once every finished reply is sent, and therefore every earlier write is committed.
   Task<> WaitUntilEmpty();
   size_t reply_count() const { return replies_.size() - sent_reply_count_; }
+  uint64_t CountSentReplies() const { return finished_reply_count_ - reply_count(); }
   // The number of the request that is executing, counted from 0; nullopt between requests.
   std::optional<uint64_t> GetRunningRequestNumber() const {
     return has_writer_ ? std::optional(finished_reply_count_) : std::nullopt;
@@ -136,6 +140,15 @@ class ReplyQueue final : private BarrierWatcher {
   size_t held_bytes() const { return finished_size_ - sent_size_; }
   // Includes sent replies, which are not discarded while a request executes.
   size_t buffered_bytes() const { return finished_size_; }
+
+  // An upper bound for the memory that the client memory does not count.
+  size_t MeasureUnchargedBytes() const;
+  // Only changes are meaningful: one means that the kernel has accepted more output.
+  uint64_t CountAcceptedBytes() const {
+    return total_reply_bytes_ + total_push_bytes_ - held_bytes() - push_bytes_ -
+           socket_.queued_output_bytes();
+  }
+  void ReleaseIdleBuffers();
 
   // Covers the connection's writes. Zero without any, or if a change of primary discarded the last.
   LogAddress last_write_address() const { return last_write_address_; }
@@ -193,7 +206,6 @@ class ReplyQueue final : private BarrierWatcher {
   void SendPassedReplies();
   Task<Status> SendLargeReply(size_t size);
   void ChargeOutput();
-  uint64_t CountSentReplies() const { return finished_reply_count_ - reply_count(); }
   [[nodiscard]] Waiter WaitForSentReply();
   Task<> WaitUntilInputIsDrained();
   // For the first reply, a read whose barrier failed. Removes its condition if a later write
@@ -221,6 +233,7 @@ class ReplyQueue final : private BarrierWatcher {
   std::vector<HeldReply> replies_;
   std::list<HeldPushes> pushes_;
   size_t push_bytes_ = 0;
+  uint64_t total_push_bytes_ = 0;
   size_t sent_reply_count_ = 0;
   uint64_t finished_reply_count_ = 0;
   // One past the numbers of the last reply with a barrier, and of the last write.

@@ -91,12 +91,14 @@ void RequestPipeline::BeginReceive() {
 
 void RequestPipeline::WaitForInput() {
   session_.replies.BeginReceive();
+  session_.shedder.BeginReceive();
   if (TryReceive()) port_.scheduler.Enqueue(*this, Step::kParse);
 }
 
 void RequestPipeline::EndReceive() {
   has_unrecorded_input_ = true;
   session_.replies.EndReceive();
+  session_.shedder.EndReceive();
   if (!session_.exec_watches.empty()) EndWatchesOfDeliveredReplies(session_);
   session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
   if (!session_.replies.is_draining_input()) session_.routing.deadline = kNoDeadline;
@@ -105,6 +107,7 @@ void RequestPipeline::EndReceive() {
 
 Task<> RequestPipeline::ReceiveInTask(Task<Status> receive) {
   session_.replies.BeginReceive();
+  session_.shedder.BeginReceive();
   if (!co_await receive) co_return session_.replies.Close();
   EndReceive();
   port_.scheduler.Enqueue(*this, Step::kParse);
@@ -137,6 +140,7 @@ Task<Status> RequestPipeline::ReceiveLargeRequest() {
 
 bool RequestPipeline::ParseBatch() {
   task_.reset();
+  if (session_.has_peer_closed && session_.shedder.IsInputAbandoned()) session_.replies.Close();
   if (session_.replies.is_closed()) return false;
   is_restricted_ = !session_.access.is_authenticated();
   batch_.SetRestricted(is_restricted_);
@@ -184,6 +188,9 @@ void RequestPipeline::BeginBatch() {
   if (std::exchange(has_unrecorded_input_, false)) {
     port_.context.copy->replicator.RecordInput(requests().has_time_dependent_write());
   }
+  session_.batch_bytes = requests().size() * SmallBufferMonitor::kBytesPerRequest;
+  port_.small_buffers.CountBytes(session_.batch_bytes);
+  if (session_.shedder.JudgeBatch() || port_.small_buffers.is_exhausted()) return;
   // A request that is only redirected must not wait for the disk, which may have failed.
   needs_data_ = !requests().lookups().empty() && (store->is_writing() || MayReadAsReplica());
   if (!needs_data_) return;
@@ -214,6 +221,8 @@ Task<> RequestPipeline::RunBatch() {
     const uint32_t sample_weight = port_.statistics.CountRequest(*request.command, start_time);
     const MonotonicTime precise_start_time =
         sample_weight > 0 ? runtime_.ReadPreciseTime() : start_time;
+    if (port_.small_buffers.is_exhausted()) [[unlikely]]
+      session_.shedder.RefuseBatch();
     ReplyWriter reply = replies.CreateWriter(session_.protocol);
     auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
     if (session_.is_resp2_subscriber) [[unlikely]]
@@ -228,6 +237,7 @@ Task<> RequestPipeline::RunBatch() {
       SampleSlot(request, condition, sample_weight, precise_start_time, reply_bytes.size());
     }
     replies.FinishReply(condition);
+    port_.small_buffers.CountBytes(reply_bytes.size());
     // The latency of a MULTI block is that of its EXEC.
     if (sample_weight > 0 && !session_.multi) [[unlikely]] {
       replies.AddLatencySample({request.command, sample_weight, EstimateArrivalTime(),
@@ -258,6 +268,7 @@ Task<> RequestPipeline::RejectRequest(const RequestBatch::Rejection& rejection) 
 }
 
 void RequestPipeline::FinishBatch() {
+  session_.batch_bytes = 0;
   batch_.ReleaseStorage(port_.request_lists);
   const bool is_authenticated = session_.access.is_authenticated();
   if (is_restricted_ && !is_authenticated && !session_.access.CountUnauthenticatedRequest()) {

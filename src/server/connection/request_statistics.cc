@@ -12,8 +12,8 @@ constexpr uint32_t kMaxPeriod = 1 << 16;
 constexpr uint64_t kExactSamplesPerCommand = 8;
 constexpr size_t kMaxMeasuredArgumentCount = 1024;
 constexpr size_t kMaxErrorCodeBytes = 32;
-constexpr std::string_view kRejectionCodes[] = {"MOVED",     "TRYAGAIN", "CLUSTERDOWN",
-                                                "CROSSSLOT", "NOAUTH",   "NOPERM"};
+constexpr std::string_view kRejectionCodes[] = {
+    "MOVED", "TRYAGAIN", "TRYAGAINLATER", "CLUSTERDOWN", "CROSSSLOT", "NOAUTH", "NOPERM"};
 
 // The size of a header such as "$12\r\n".
 size_t GetHeaderSize(size_t number) { return fmt::format_int(number).size() + 3; }

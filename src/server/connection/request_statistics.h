@@ -22,9 +22,9 @@ namespace pinkv {
 inline constexpr std::string_view kUnknownOutcomeCode = "UNKNOWNOUTCOME";
 // A script can reply with any code, so the last element stands for all unlisted ones.
 inline constexpr auto kErrorCodes = std::to_array<std::string_view>(
-    {"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", kUnknownOutcomeCode, "WRONGTYPE", "CROSSSLOT",
-     "EXECABORT", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO", "NOSCRIPT", "NOTBUSY", "READONLY",
-     "BUSYKEY", "OTHER"});
+    {"ERR", "MOVED", "TRYAGAIN", "TRYAGAINLATER", "CLUSTERDOWN", kUnknownOutcomeCode, "WRONGTYPE",
+     "CROSSSLOT", "EXECABORT", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO", "NOSCRIPT", "NOTBUSY",
+     "READONLY", "BUSYKEY", "OTHER"});
 // Parallel to kErrorCodes.
 using ErrorCounts = std::array<uint64_t, kErrorCodes.size()>;
 

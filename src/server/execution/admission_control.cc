@@ -1,7 +1,11 @@
 #include "server/execution/admission_control.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "storage/store/transaction.h"
 
 namespace pinkv {
 namespace {
@@ -10,6 +14,12 @@ constexpr Duration kRetryDelay = 100us;
 constexpr Duration kDelayPollInterval = 5ms;
 // The throttle's answer takes a tenth of a small write. It holds for so much log within one turn.
 constexpr uint64_t kBytesPerThrottleCheck = 8 * kKiB;
+// Then the script or block whose staged members keep the memtable from rotating fails. A small one
+// is not the cause: a single command is, which ends by itself.
+constexpr Duration kMaxMemberWriteStop = 1s;
+constexpr uint64_t kMinRolledBackBytes = 8 * kMiB;
+// Fewer writers wait for the throttle's pace, and not for each other.
+constexpr size_t kMinThrottleQueueLength = 64;
 
 Refusal RefuseRequest(ClientState& client, SlotId slot, Refusal refusal) {
   client.RecordRefusal(slot, refusal, /*starts_draining=*/false);
@@ -70,15 +80,13 @@ Admission AdmissionControl::AdmitToRoute(ClientState& client, const AdmissionReq
   if (client.HasBarrierBefore(copy_->replicator.generation())) {
     return AdmissionEvent::kEarlierReplies;
   }
-  if (request.is_write && MustWaitToWrite(client)) {
-    return AdmissionEvent::kWriteThrottle;
-  }
   const ServingRole role =
       route.kind == Route::kReplica ? ServingRole::kReplica : ServingRole::kPrimary;
   if (std::optional<Refusal> refusal = RepeatEarlierRefusal(client, request.slot, role)) {
     runtime_.ReachProbe("client.refusal_repeated");
     return std::move(*refusal);
   }
+  if (request.is_write && MustWaitToWrite(client)) return AdmissionEvent::kWriteThrottle;
   return role;
 }
 
@@ -95,6 +103,29 @@ bool AdmissionControl::MustWaitToWrite(const ClientState& client) {
   return false;
 }
 
+Task<> AdmissionControl::WaitForWriteThrottle(ClientState& client) {
+  const MonotonicTime start_time = runtime_.Now();
+  const bool is_queued = ++throttled_request_count_ > kMinThrottleQueueLength;
+  const absl::Cleanup count_end = [this] { --throttled_request_count_; };
+  co_await copy_->store.throttle().WaitForAdmission();
+  const MonotonicTime now = runtime_.Now();
+  const Duration delay = is_queued ? now - start_time : 0s;
+  overload_detector_.AddSample(now, OverloadDetector::kWriteThrottle, delay);
+  client.is_write_admitted =
+      !overload_detector_.ExceedsDelayLimit(now, delay) || !client.TryRefuseBatch();
+}
+
+void AdmissionControl::RollBackLargestProcedure() {
+  const auto largest = std::ranges::max_element(procedures_, {}, [](const RunningProcedure& entry) {
+    return entry.transaction.EstimateStagedBytes();
+  });
+  if (largest != procedures_.end() &&
+      largest->transaction.EstimateStagedBytes() >= kMinRolledBackBytes) {
+    runtime_.ReachProbe("client.procedure_rolled_back");
+    largest->transaction.RevokeStagedMemory();
+  }
+}
+
 bool AdmissionControl::IsKeyCountWaiting() const {
   return copy_ != nullptr && copy_->store.is_writing() && copy_->store.AreLongWritesDelayed();
 }
@@ -108,6 +139,7 @@ bool AdmissionControl::HasRoutingTime(ClientState& client) {
 
 Task<> AdmissionControl::WaitForEvent(ClientState& client, AdmissionRequest& request,
                                       AdmissionEvent event) {
+  const QueuedRequestScope queued(client);
   switch (event) {
     case AdmissionEvent::kRetryDelay:
       request.retry_cause.reset();
@@ -138,11 +170,16 @@ Task<> AdmissionControl::WaitForEvent(ClientState& client, AdmissionRequest& req
     case AdmissionEvent::kEarlierReplies:
       co_return co_await client.WaitForEarlierReplies();
     case AdmissionEvent::kWriteThrottle:
-      co_await copy_->store.throttle().WaitForAdmission();
-      client.is_write_admitted = true;
-      co_return;
+      co_return co_await WaitForWriteThrottle(client);
     case AdmissionEvent::kMemtableRotation: {
-      const auto is_delayed = [this] { return copy_->store.throttle().AreMemberWritesDelayed(); };
+      const MonotonicTime deadline = runtime_.Now() + kMaxMemberWriteStop;
+      const auto is_delayed = [&] {
+        const WriteThrottle& throttle = copy_->store.throttle();
+        if (runtime_.Now() >= deadline && throttle.AreMemberWritesStopped()) {
+          RollBackLargestProcedure();
+        }
+        return throttle.AreMemberWritesDelayed();
+      };
       co_return co_await PollWhileDelayed(rotation_poller_, is_delayed);
     }
   }

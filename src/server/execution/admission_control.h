@@ -11,9 +11,12 @@
 #include <variant>
 
 #include "server/execution/client_state.h"
+#include "server/execution/overload_detector.h"
 #include "storage/store/uncommitted_member_limiter.h"
 
 namespace pinkv {
+
+class Transaction;
 
 // A request as admission sees it. It lasts across the request's attempts.
 struct AdmissionRequest {
@@ -46,6 +49,13 @@ enum class AdmissionEvent : uint8_t {
 // Run at once in this role, wait for this event, or reply with this refusal.
 using Admission = std::variant<ServingRole, AdmissionEvent, Refusal>;
 
+// A script or a MULTI block that writes, while it runs.
+struct RunningProcedure : IntrusiveListHook {
+  explicit RunningProcedure(Transaction& transaction) : transaction(transaction) {}
+
+  Transaction& transaction;
+};
+
 class AdmissionControl {
  public:
   // `copy` is null on the seed port, where no request runs.
@@ -60,6 +70,9 @@ class AdmissionControl {
   // For a request without a transaction. Returns once it may run, or else with its refusal.
   Task<std::optional<Refusal>> WaitForRoute(ClientState& client, SlotId slot, bool is_write);
 
+  void AddProcedure(RunningProcedure& procedure) { procedures_.push_back(procedure); }
+  OverloadDetector& overload_detector() { return overload_detector_; }
+
   bool MustYieldToKeyCount(const AdmissionRequest& request) const {
     return request.yields_to_key_count && IsKeyCountWaiting();
   }
@@ -67,6 +80,8 @@ class AdmissionControl {
  private:
   Admission AdmitToRoute(ClientState& client, const AdmissionRequest& request);
   bool MustWaitToWrite(const ClientState& client);
+  Task<> WaitForWriteThrottle(ClientState& client);
+  void RollBackLargestProcedure();
   bool IsKeyCountWaiting() const;
   bool HasRoutingTime(ClientState& client);
   Task<> PollWhileDelayed(Semaphore& poller, absl::FunctionRef<bool()> is_delayed);
@@ -74,6 +89,9 @@ class AdmissionControl {
   Runtime& runtime_;
   RequestRouter& router_;
   ServedCopy* const copy_;
+  IntrusiveList<RunningProcedure> procedures_;
+  OverloadDetector overload_detector_;
+  size_t throttled_request_count_ = 0;
   // The throttle admits every write at this time, while the log ends before this address.
   MonotonicTime unthrottled_time_;
   LogAddress unthrottled_end_;

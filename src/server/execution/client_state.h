@@ -27,6 +27,9 @@ class ClientState : public CommandObserver {
   virtual const Refusal* FindRefusal(std::optional<SlotId> slot, ServingRole role) const = 0;
   virtual void RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal,
                              bool starts_draining) = 0;
+  // Refuses the running request and the rest of its batch for an overload, so that FindRefusal
+  // covers them. Returns false if their pipeline is exempt, because it has been admitted.
+  virtual bool TryRefuseBatch() = 0;
   // While true, the client executes nothing in `generation`: an earlier request may yet be refused.
   virtual bool HasBarrierBefore(WriterGeneration generation) const = 0;
   // Returns once they are sent, and therefore every earlier write is committed.
@@ -37,9 +40,25 @@ class ClientState : public CommandObserver {
   std::unique_ptr<KeyWatch> watch;  // From WATCH until its block starts.
   // One wait for the copy's WriteThrottle covers the rest of the current batch of requests.
   bool is_write_admitted = false;
+  // The running request waits for its admission or its locks, so it has not begun to execute.
+  bool is_request_queued = false;
 
  protected:
   ~ClientState() = default;
+};
+
+// Sets `is_request_queued` while it exists.
+class QueuedRequestScope {
+ public:
+  explicit QueuedRequestScope(ClientState& client) : client_(client) {
+    client_.is_request_queued = true;
+  }
+  QueuedRequestScope(const QueuedRequestScope&) = delete;
+  QueuedRequestScope& operator=(const QueuedRequestScope&) = delete;
+  ~QueuedRequestScope() { client_.is_request_queued = false; }
+
+ private:
+  ClientState& client_;
 };
 
 }  // namespace pinkv

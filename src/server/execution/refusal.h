@@ -16,6 +16,21 @@ struct Refusal {
 
   std::string message;       // The reply, with its code.
   bool is_redirect = false;  // MOVED instead of TRYAGAIN.
+  bool is_overload = false;
 };
+
+// It has one text for every cause, because ioredis repeats a pipeline only if its errors are equal.
+inline const Refusal& GetOverloadRefusal() {
+  static const Refusal kRefusal{.message = "TRYAGAIN The shard or the key is overloaded",
+                                .is_overload = true};
+  return kRefusal;
+}
+
+// Stock clients do not retry this code. They send a request up to 17 times after TRYAGAIN.
+inline const Refusal& GetLastingOverloadRefusal() {
+  static const Refusal kRefusal{.message = "TRYAGAINLATER The shard is overloaded",
+                                .is_overload = true};
+  return kRefusal;
+}
 
 }  // namespace pinkv

@@ -164,7 +164,13 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     Transaction transaction = running.CreateTransaction(copy_->store);
     Status status;
     if (!running.TryBegin(transaction, write_memory_)) {
+      const QueuedRequestScope queued(client);
+      transaction.LimitLockWait();
       status = co_await PrefetchAndBegin(copy_->store, request, transaction);
+      if (!status && status.error().code == ErrorCode::kTimeout) {
+        client.RecordRefusal(request.slot, GetOverloadRefusal(), /*starts_draining=*/false);
+        co_return WriteRefusal(GetOverloadRefusal(), reply);
+      }
     }
     // The count may have begun while the request waited for its locks.
     if (admission_.MustYieldToKeyCount(running.admission())) continue;
@@ -175,7 +181,11 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     if (blocking != nullptr) blocking->condition.reset();
     if (copy_->is_observed) context.observer = &client;
     if (status && procedure == nullptr) status = co_await ExecuteCommand(*request.command, context);
-    if (status && procedure != nullptr) status = co_await procedure->run(context);
+    if (status && procedure != nullptr) {
+      RunningProcedure entry(transaction);
+      if (procedure->is_write) admission_.AddProcedure(entry);
+      status = co_await procedure->run(context);
+    }
     if (status && transaction.NeedsCommitPreparation()) co_await transaction.PrepareLargeCommit();
     if (blocking != nullptr && status && blocking->MustRollBack() && transaction.CheckCanCommit()) {
       reply.Truncate(0);

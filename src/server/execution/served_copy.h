@@ -22,6 +22,7 @@ struct ServedCopy {
   MonotonicTime stop_time = MonotonicTime::min();  // When is_stopping was set.
   uint64_t request_count = 0;
   bool is_observed = false;  // Commands run through their client's CommandObserver.
+  uint64_t overload_refusal_count = 0;
   // Write requests, whatever their outcome. The difference is executing or waiting to.
   uint64_t started_write_count = 0;
   uint64_t finished_write_count = 0;

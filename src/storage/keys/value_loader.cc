@@ -7,6 +7,9 @@
 
 namespace pinkv {
 
+// Bounds their memory. Further requests read their values themselves, one at a time.
+constexpr size_t kMaxAwaitedLoadCount = 2048;
+
 ValueLoader::LocalRead::LocalRead(Load& load)
     : load(load),
       start_time(load.loader.context_.runtime.Now()),
@@ -33,7 +36,7 @@ ValueLoader::~ValueLoader() {
 
 bool ValueLoader::StartLoad(const KeyLookup& lookup, ValueLoadListener& listener, uint64_t tag) {
   const KeyEntry* entry = reader_.FindLoadableEntry(lookup.slot, lookup.digest);
-  if (entry == nullptr) return false;
+  if (entry == nullptr || awaited_loads_.size() >= kMaxAwaitedLoadCount) return false;
   Load*& awaited_load = awaited_loads_[lookup.digest];
   if (awaited_load == nullptr) {
     awaited_load = &AllocateLoad();

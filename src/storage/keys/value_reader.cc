@@ -96,8 +96,12 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
                                           ReadScope scope) {
   const KeyEntry* entry = space_.tables().FindEntry(slot, digest);
   Semaphore::Permit large_read_permit;
+  std::optional<ReadMemoryLimiter::Permit> permit;
   if (entry && DecodeSizeClass(entry->size_class) > kMiB) {
     large_read_permit = co_await large_read_mutex_.Acquire();
+    entry = space_.tables().FindEntry(slot, digest);
+  } else if (entry && UsesPeers(scope)) {
+    co_await permit.emplace(context_.value_reads, DecodeSizeClass(entry->size_class) + kBlockSize);
     entry = space_.tables().FindEntry(slot, digest);
   }
   if (!entry) co_return MakeAbsentKeyError(slot);
@@ -111,11 +115,15 @@ Task<Result<PutRecord>> ValueReader::Read(SlotId slot, KeyDigest digest, Buffer&
     const auto read = std::make_shared<HedgedRead>(context_.runtime);
     std::optional<Result<PutRecord>> result =
         co_await ReadFromAnyDisk(stored, read, OfferRead(stored, read), storage);
-    if (!result) co_return co_await Read(slot, digest, storage, scope);
+    if (!result) {
+      permit.reset();
+      co_return co_await Read(slot, digest, storage, scope);
+    }
     record = std::move(*result);
   } else {
     record = co_await ReadFromDisk(stored, storage);
   }
+  permit.reset();
   co_return co_await FinishRead(stored, std::move(record), storage, scope,
                                 std::move(large_read_permit));
 }

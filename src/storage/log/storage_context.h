@@ -9,6 +9,7 @@
 #include "runtime/async/synchronization.h"
 #include "runtime/pacing/background_scheduler.h"
 #include "storage/files/file_registry.h"
+#include "storage/log/read_memory_limiter.h"
 #include "storage/retention/disk_pressure.h"
 
 namespace pinkv {
@@ -65,6 +66,8 @@ struct StorageContext {
   // Bound the memory of concurrent reads of range blocks above 64 KiB and above 1 MiB.
   Semaphore medium_block_reads{runtime, 32};
   Semaphore large_block_reads{runtime, 1};
+  // The same for the values of up to 1 MiB that requests read.
+  ReadMemoryLimiter value_reads{runtime, 8 * kMiB};
   // Null in tools that only read or convert files.
   DiskSpaceManager* disk_space = nullptr;
   // The part of the free space that one compaction or merge step may write.

@@ -193,6 +193,7 @@ class RangeIndex {
   // True while committed records fill the memtable, and staged ones prevent its rotation. It ends
   // when they commit, or when their number is steady and a second copy of them fits in memory.
   bool IsRotationBlocked() const;
+  bool CanMoveStagedRecords() const;
   // Whoever waits for that end calls this, because Stage and queries can block a rotation too.
   void StartRotationIfBlocked();
   // See ComputeWritePressure. It approaches 1 before IsOverloaded becomes true.
@@ -254,7 +255,6 @@ class RangeIndex {
   bool CheckConsistency(const range::Memtable* memtable);
   void RotateMemtable();
   void RotateMemtableIfFull();
-  bool CanMoveStagedRecords() const;
   Task<> RunIncrementalRotation();
   void RunRotationStep();
   // Of the memtables that take no new writes, and that background work alone turns into runs.

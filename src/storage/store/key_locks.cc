@@ -6,6 +6,10 @@ namespace pinkv {
 
 namespace {
 
+// A queue is overloaded if it exceeds both, so a burst of any size passes.
+constexpr size_t kMaxWaiterCount = 256;
+constexpr Duration kMaxQueueAge = 250ms;
+
 ObjectId GetSlotId(SlotId slot) {
   return {slot.value * 0x9e3779b97f4a7c15, uint64_t{1} << 62 | uint64_t{slot.value} << 32};
 }
@@ -46,6 +50,7 @@ bool KeyLockTable::IsKeyAvailable(SlotId slot, const Key& key, LockMode mode) co
 void KeyLockTable::AddClaim(Claim& claim) {
   Queue& queue = queues_[claim.key];
   queue.waiters.push_back(claim);
+  ++queue.waiter_count;
   GrantWaiters(queue);
 }
 
@@ -54,6 +59,7 @@ void KeyLockTable::RemoveClaim(Claim& claim) {
   Queue& queue = entry->second;
   if (claim.is_linked()) {
     claim.unlink();
+    --queue.waiter_count;
   } else {
     --queue.holder_counts[claim.mode];
   }
@@ -66,6 +72,7 @@ void KeyLockTable::GrantWaiters(Queue& queue) {
     const Claim& claim = queue.waiters.front();
     if (!queue.IsCompatible(claim.mode)) return;
     queue.waiters.pop_front();
+    --queue.waiter_count;
     ++queue.holder_counts[claim.mode];
     KeyLock& lock = *claim.lock;
     if (--lock.waiting_count_ == 0) lock.granted_.NotifyAll();
@@ -74,7 +81,7 @@ void KeyLockTable::GrantWaiters(Queue& queue) {
 
 KeyLock::KeyLock(Executor& executor, KeyLockTable& table, SlotId slot, std::span<const Key> keys,
                  LockMode mode)
-    : table_(table), mode_(mode), granted_(executor) {
+    : table_(table), mode_(mode), request_time_(executor.Now()), granted_(executor) {
   const bool covers_slot = CoversSlot(keys);
   if (covers_slot) keys = {};
   claims_.reserve(1 + keys.size());
@@ -94,8 +101,20 @@ KeyLock::~KeyLock() {
   for (KeyLockTable::Claim& claim : claims_) table_.RemoveClaim(claim);
 }
 
-Task<> KeyLock::WaitUntilGranted() {
-  while (!is_granted()) co_await granted_.Wait();
+bool KeyLock::IsInOverloadedQueue() const {
+  return std::ranges::any_of(claims_, [this](const KeyLockTable::Claim& claim) {
+    if (!claim.is_linked()) return false;
+    const KeyLockTable::Queue& queue = table_.queues_.find(claim.key)->second;
+    return queue.waiter_count > kMaxWaiterCount &&
+           request_time_ - queue.waiters.front().lock->request_time_ > kMaxQueueAge;
+  });
+}
+
+Task<bool> KeyLock::WaitUntilGranted(MonotonicTime deadline) {
+  while (!is_granted()) {
+    if (!co_await granted_.Wait(deadline)) break;
+  }
+  co_return is_granted();
 }
 
 }  // namespace pinkv

@@ -21,6 +21,9 @@ enum class LockMode { kShared, kExclusive };
 // Locking this many keys takes about a millisecond.
 inline constexpr size_t kMaxLockedKeyCount = 8192;
 
+// For the requests of clients.
+inline constexpr Duration kLockTimeout = 8s;
+
 inline bool CoversSlot(std::span<const Key> keys) { return keys.size() > kMaxLockedKeyCount; }
 
 class KeyLock;
@@ -49,6 +52,7 @@ class KeyLockTable {
   struct Queue {
     std::array<uint32_t, 4> holder_counts{};  // By ClaimMode.
     IntrusiveList<Claim> waiters;
+    size_t waiter_count = 0;
 
     bool IsCompatible(ClaimMode mode) const;
   };
@@ -74,13 +78,17 @@ class KeyLock {
   LockMode mode() const { return mode_; }
   bool covers_slot() const { return claims_.front().mode <= KeyLockTable::kExclusive; }
   bool is_granted() const { return waiting_count_ == 0; }
-  Task<> WaitUntilGranted();
+  // True if so many requests have waited so long for one of its keys that it should not wait too.
+  bool IsInOverloadedQueue() const;
+  // Returns false if `deadline` passes first.
+  Task<bool> WaitUntilGranted(MonotonicTime deadline = kNoDeadline);
 
  private:
   friend class KeyLockTable;
 
   KeyLockTable& table_;
   LockMode mode_;
+  MonotonicTime request_time_;
   std::vector<KeyLockTable::Claim> claims_;  // The first is for the slot.
   size_t waiting_count_ = 0;
   Notifier granted_;

@@ -589,11 +589,21 @@ Status Transaction::CheckNotAborted() const {
   return {};
 }
 
+uint64_t Transaction::EstimateStagedBytes() const {
+  return writes_ ? EstimateStagingBytes(writes_->member_record_count(), staged_record_bytes_) : 0;
+}
+
 Status Transaction::MakeSizeError() const {
   RETURN_IF_ERROR(CheckMemberChangeCount(writes_->member_record_count()));
   if (refused_staging_bytes_ > 0) {
     return MakeError(ErrorCode::kUnavailable, "no permit is free for {} bytes of staged members",
                      refused_staging_bytes_);
+  }
+  if (is_staged_memory_revoked_) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the transaction was rolled back, because its {} changed members stopped the "
+                     "shard's other writes; split it",
+                     writes_->member_record_count());
   }
   if (lacks_write_memory_) {
     return MakeError(ErrorCode::kLimitExceeded,

@@ -162,6 +162,13 @@ class Transaction {
     depends_on_time_ = true;
     return entry_.now;
   }
+  // The memory of its staged members.
+  uint64_t EstimateStagedBytes() const;
+  // Makes it fail like one that is too large, because those members delay other writers.
+  void RevokeStagedMemory() { is_staged_memory_revoked_ = true; }
+  // For a client's request. Begin then fails with kTimeout instead of joining a long queue for a
+  // lock, or waiting in one for kLockTimeout.
+  void LimitLockWait() { entry_.is_lock_wait_limited = true; }
   // For a write whose time no other machine will check. A call of now() is then a bug.
   void ForbidReadingTime() { may_read_time_ = false; }
   // Whether a client's transaction must be committed with a clock round.
@@ -284,9 +291,10 @@ class Transaction {
   void Start();
   void End();
   bool IsTooLarge() const {
-    return writes_ && (lacks_write_memory_ || refused_staging_bytes_ > 0 ||
-                       writes_->records().size() > kMaxTransactionBytes ||
-                       writes_->member_record_count() > kMaxTransactionMemberCount);
+    return writes_ &&
+           (lacks_write_memory_ || is_staged_memory_revoked_ || refused_staging_bytes_ > 0 ||
+            writes_->records().size() > kMaxTransactionBytes ||
+            writes_->member_record_count() > kMaxTransactionMemberCount);
   }
   Status MoveFirstRun(CollectionId collection, WriteSet& spilled);
   // The key's state, expired or not.
@@ -316,6 +324,7 @@ class Transaction {
   uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
   uint64_t refused_staging_bytes_ = 0;
   bool lacks_write_memory_ = false;
+  bool is_staged_memory_revoked_ = false;
   bool lacks_format_level_5_ = false;
   bool needs_checked_write_ = false;
   bool has_found_uncertain_key_ = false;

@@ -57,6 +57,7 @@ struct TransactionEntry : IntrusiveListHook {
   TransactionMode mode;
   bool is_aborted = false;     // It keeps its locks until it ends, but cannot commit.
   bool needs_primary = false;  // See RestartNeeds.
+  bool is_lock_wait_limited = false;
   std::span<const Key> keys;
   UnixMillis now = 0;
   // Cache of the last time at which none of its unexpired keys has expired.

@@ -41,7 +41,14 @@ Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
     // The lock comes first and is kept during a hold, which preserves the arrival order.
     if (!entry.lock || entry.lock->mode() != GetLockMode(entry.mode)) RequestLock(entry);
     if (!entry.lock->is_granted()) {
-      co_await entry.lock->WaitUntilGranted();
+      // The requests on a held slot wait for its handoff, and not for each other.
+      const bool is_limited = entry.is_lock_wait_limited && access != SlotAccess::kHeld;
+      const MonotonicTime now = core_.runtime.Now();
+      if ((is_limited && entry.lock->IsInOverloadedQueue()) ||
+          !co_await entry.lock->WaitUntilGranted(is_limited ? now + kLockTimeout : kNoDeadline)) {
+        entry.lock.reset();
+        co_return MakeError(ErrorCode::kTimeout, "a key of slot {} stays locked", entry.slot);
+      }
     } else if (access == SlotAccess::kHeld) {
       co_await core_.state_changed.Wait();
     } else if (!IsAdmitting()) {

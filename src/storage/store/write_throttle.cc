@@ -114,6 +114,10 @@ bool WriteThrottle::AreMemberWritesDelayed() const {
   return true;
 }
 
+bool WriteThrottle::AreMemberWritesStopped() const {
+  return AreMemberWritesDelayed() && !core_.ranges->CanMoveStagedRecords();
+}
+
 Waiter WriteThrottle::WaitForAdmission() {
   if (waiters_.empty()) core_.progress.NotifyAll();
   return {core_.runtime, &waiters_};

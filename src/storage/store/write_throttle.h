@@ -31,6 +31,8 @@ class WriteThrottle {
   bool IsAdmissionDelayed() const { return !waiters_.empty() || !CanAdmitWriter(); }
   // True while no transaction that may write members should start. It has no notification.
   bool AreMemberWritesDelayed() const;
+  // True if that lasts until a running transaction ends.
+  bool AreMemberWritesStopped() const;
   // Resumes after the earlier waiters, when a few more writes may start, or at ReleaseWaiters.
   [[nodiscard]] Waiter WaitForAdmission();
   // Waits while member writes or admission are delayed. IsOverloaded() is false afterwards.

@@ -116,6 +116,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
        return AssignInRange(output.node.memory_bytes, ParseSize(value), kMinMemoryBytes,
                             kMaxSizeBytes, FormatSize);
      }},
+    {"max-clients", "N", "Most client connections of each port (default: 10000)",
+     [](Value value, Output output) {
+       return AssignInRange(output.node.max_client_count, ParseCount(value), 1, 1'000'000,
+                            std::to_string);
+     }},
     {"lease-cap", "SIZE",
      "Limit on disk space that only leases keep in use (default: a tenth of the disk, at least "
      "10GiB)",
@@ -399,6 +404,7 @@ std::string FormatNodeConfiguration(const NodeConfiguration& configuration) {
       {"advertise", node.advertised_host},
       {"send-threads", static_cast<int64_t>(configuration.send_thread_count)},
       {"memory", static_cast<int64_t>(node.memory_bytes)},
+      {"max-clients", static_cast<int64_t>(node.max_client_count)},
       {"commit-interval", fmt::format("{:f}ms", node.group_commit.interval / 1.0ms)},
       {"wakeup-interval", fmt::format("{:f}ms", configuration.wakeup_interval / 1.0ms)},
       {"group-commit", node.group_commit.is_adaptive ? "adaptive" : "fixed"},

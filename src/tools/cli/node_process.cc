@@ -101,11 +101,9 @@ SettingsReloader::SettingHandlers CreateSettingHandlers(Node& node) {
     WarnIfMemoryIsUnavailable(configuration.node.memory_bytes);
     apply_limits(configuration);
   };
-  return {{"lease-cap", apply_limits},
-          {"log-level", ApplyLogLevel},
-          {"max-transfer-rate", apply_limits},
-          {"memory", apply_memory},
-          {"min-transfer-rate", apply_limits}};
+  return {{"lease-cap", apply_limits},   {"log-level", ApplyLogLevel},
+          {"max-clients", apply_limits}, {"max-transfer-rate", apply_limits},
+          {"memory", apply_memory},      {"min-transfer-rate", apply_limits}};
 }
 
 void ConfigureLoopThread(size_t thread_index, uint64_t pool_bytes) {

@@ -145,14 +145,17 @@ Task<> SimulatedDisk::WaitForCancelledOperations() {
 
 void SimulatedDisk::Submit(uint64_t byte_count, PendingOperation operation) {
   const MonotonicTime start = std::max(clock_.now(), stalled_until_);
-  busy_until_ = std::max(busy_until_, start - options_.burst_duration) +
-                std::max(ComputeServiceTime(byte_count, options_.bytes_per_second),
-                         ComputeServiceTime(1, options_.operations_per_second));
+  const bool has_own_limit = operation.is_read && options_.reads_per_second > 0;
+  MonotonicTime& busy_until = has_own_limit ? reads_busy_until_ : busy_until_;
+  const uint64_t rate = has_own_limit ? options_.reads_per_second : options_.operations_per_second;
+  busy_until = std::max(busy_until, start - options_.burst_duration) +
+               std::max(ComputeServiceTime(byte_count, options_.bytes_per_second),
+                        ComputeServiceTime(1, rate));
   const Duration latency = random_.DrawDuration(options_.min_latency, options_.max_latency);
   weighted_operation_count_ += WeighDiskOperation(byte_count);
   const uint64_t id = next_operation_id_++;
   pending_.emplace_hint(pending_.end(), id, std::move(operation));
-  clock_.ScheduleAt(std::max(start, busy_until_) + latency, [this, id] {
+  clock_.ScheduleAt(std::max(start, busy_until) + latency, [this, id] {
     if (is_hung_) return hung_operation_ids_.push_back(id);
     Complete(id);
   });

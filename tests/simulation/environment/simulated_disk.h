@@ -24,6 +24,8 @@ struct DiskOptions {
   // Operations queue behind these two limits in submission order. 0 means unlimited.
   uint64_t bytes_per_second = 0;
   uint64_t operations_per_second = 0;
+  // If not 0, reads queue behind this limit instead, as under a cgroup, and delay no write.
+  uint64_t reads_per_second = 0;
   // How much unused time the two limits accumulate as credit, as a cloud volume's token bucket
   // does.
   Duration burst_duration = 0s;
@@ -123,11 +125,12 @@ class SimulatedDisk final : public FileSystem {
     // Expires when the task is cancelled.
     std::weak_ptr<void> caller;
     MonotonicTime start_time;
+    bool is_read = false;
   };
 
   // Calls `effect` after the latency of an operation on `byte_count` bytes. It owns its captures.
   template <typename Effect, typename T = std::invoke_result_t<Effect>>
-  Task<T> Execute(uint64_t byte_count, Effect effect) {
+  Task<T> Execute(uint64_t byte_count, Effect effect, bool is_read = false) {
     struct Caller {
       explicit Caller(Executor& executor) : completed(executor) {}
       Notifier completed;
@@ -141,7 +144,7 @@ class SimulatedDisk final : public FileSystem {
         live_caller->completed.NotifyAll();
       }
     };
-    Submit(byte_count, {std::move(complete), caller, clock_.now()});
+    Submit(byte_count, {std::move(complete), caller, clock_.now(), is_read});
     co_await caller->completed.Wait();
     co_return std::move(*caller->result);
   }
@@ -162,6 +165,7 @@ class SimulatedDisk final : public FileSystem {
   UnlinkObserver unlink_observer_;
   DurableWriteObserver durable_write_observer_;
   std::shared_ptr<Inode> root_ = std::make_shared<Inode>(/*is_directory=*/true);
+  MonotonicTime reads_busy_until_;
   std::map<uint64_t, PendingOperation> pending_;
   uint64_t next_operation_id_ = 0;
   uint64_t weighted_operation_count_ = 0;

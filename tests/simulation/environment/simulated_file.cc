@@ -9,8 +9,8 @@ SimulatedFile::SimulatedFile(SimulatedDisk& disk, std::string path, std::shared_
       size_(descriptor_->inode->content().size()) {}
 
 Task<Result<Buffer>> SimulatedFile::Read(uint64_t offset, size_t size) {
-  return descriptor_->disk.Execute(size,
-                                   [=, file = descriptor_] { return file->Read(offset, size); });
+  return descriptor_->disk.Execute(
+      size, [=, file = descriptor_] { return file->Read(offset, size); }, /*is_read=*/true);
 }
 
 Task<Status> SimulatedFile::Write(uint64_t offset, Buffer data, WriteMode mode) {

@@ -49,6 +49,8 @@ class SimulatedSocket final : public Socket {
     consumed_size_ += size;
   }
 
+  const InputTimer* FindInputTimer() const override { return &connection_->input_timer_; }
+
   Task<> WaitForPeerClose() override {
     while (connection_->status_ && !connection_->is_peer_closed_) {
       co_await connection_->input_changed_.Wait();
@@ -108,6 +110,7 @@ class SimulatedSocket final : public Socket {
     } else {
       input_ += std::exchange(connection.arrived_, {});
     }
+    connection.input_timer_.PublishInput();
     return ReceiveOutcome::kReceived;
   }
 
@@ -176,6 +179,7 @@ void TcpConnection::DeliverOldestSegment() {
                              [self = shared_from_this()] { self->Fail("reset by peer"); });
     return;
   }
+  if (!segment.empty()) peer->RecordArrival(outstanding_bytes_);
   if (segment.empty()) {
     peer->is_peer_closed_ = true;
   } else if (peer->arrived_.empty()) {
@@ -184,6 +188,13 @@ void TcpConnection::DeliverOldestSegment() {
     peer->arrived_ += segment;
   }
   peer->NotifyReceiver();
+}
+
+void TcpConnection::RecordArrival(size_t outstanding_bytes) {
+  const MonotonicTime now = local_.executor_.Now();
+  input_timer_.RecordArrival(now, /*empty_time=*/now);
+  input_timer_.RecordRead(now);
+  if (outstanding_bytes >= GetOptions().socket_buffer_bytes) input_timer_.RecordThrottling();
 }
 
 void TcpConnection::NotifyReceiver() {

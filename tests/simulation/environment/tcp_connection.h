@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/async/input_timer.h"
 #include "runtime/async/network.h"
 #include "runtime/async/synchronization.h"
 
@@ -42,6 +43,7 @@ class TcpConnection : public IntrusiveListHook, public std::enable_shared_from_t
   // An empty segment ends the stream.
   void TransmitSegment(std::string segment);
   void DeliverOldestSegment();
+  void RecordArrival(size_t outstanding_bytes);
   void NotifyReceiver();
 
   TcpStack& local_;
@@ -64,6 +66,7 @@ class TcpConnection : public IntrusiveListHook, public std::enable_shared_from_t
   bool is_peer_closed_ = false;
   Status status_;
   InputListener* listener_ = nullptr;
+  InputTimer input_timer_;
   Notifier input_changed_;
   Notifier output_changed_;
 };

@@ -10,10 +10,10 @@ constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kFaultFreeTimeout = 5s;
 // The default of redis-py and ioredis.
 constexpr size_t kMaxRedirectCount = 16;
-constexpr auto kRejectionPrefixes =
-    std::to_array<std::string_view>({"TRYAGAIN ", "CLUSTERDOWN ", "LOADING ", "OOM ", "ERR "});
+constexpr auto kRejectionPrefixes = std::to_array<std::string_view>(
+    {"TRYAGAIN ", "TRYAGAINLATER ", "CLUSTERDOWN ", "LOADING ", "OOM ", "ERR "});
 constexpr auto kRetryablePrefixes =
-    std::to_array<std::string_view>({"MOVED ", "TRYAGAIN ", "CLUSTERDOWN "});
+    std::to_array<std::string_view>({"MOVED ", "TRYAGAIN ", "TRYAGAINLATER ", "CLUSTERDOWN "});
 // ARGV has each command's argument count, followed by its arguments.
 constexpr const char* kCommandListScript =
     "local replies, index = {}, 1 while index <= #ARGV do local last = index + ARGV[index] "

@@ -170,10 +170,9 @@ TEST(ClientServerTest, LimitsConnectionsAndSharesOneRoutingTimeout) {
   simulation.network().options().fragmentation_probability = 0;
   SimulatedMachine& machine = simulation.AddMachine("n1");
   ClusterViewCache cluster(machine);
-  const NodeInfo info;
+  const NodeInfo info{.max_connection_count = 1};
   NodeCounters counters;
   ClientContext context{machine, cluster, info, counters, {"n1", 7000}};
-  context.max_connection_count = 1;
   const auto listener = machine.network().Listen(context.endpoint).value();
   TaskScope scope(machine);
   scope.Spawn(ServeClients(context, *listener));

@@ -48,8 +48,11 @@ TEST_F(ClosingConnectionTest, ThousandsOfConnectionsLowerTheClientMemoryLimitOfA
     return testing::HasSubstr(fmt::format("maxmemory_clients:{}\r", size_bytes));
   };
   std::deque<TestClient> clients;
-  for (int count = 0; count < 7500; ++count) clients.push_back(Connect(GetPrimary()));
-  EXPECT_THAT(observer.Call("INFO memory"), format_limit(kMinClientMemoryBytes / 2));
+  for (int count = 1; count < 2500; ++count) clients.push_back(Connect(GetPrimary()));
+  EXPECT_EQ(clients.back().Call("PING"), "PONG");
+  EXPECT_THAT(observer.Call("INFO memory"),
+              format_limit(kMinClientMemoryBytes - 1500 * (12 * kKiB)));
+  EXPECT_EQ(ComputeClientMemoryLimit(64 * kMiB, 7500), kMinClientMemoryBytes / 2);
   clients.clear();
   simulation_.RunFor(2s);
   EXPECT_THAT(observer.Call("INFO memory"), format_limit(kMinClientMemoryBytes));

@@ -14,6 +14,7 @@ using testing::StartsWith;
 
 // A client whose replies are never held.
 struct DetachedClient final : ClientState {
+  bool TryRefuseBatch() override { return false; }
   const Refusal* FindRefusal(std::optional<SlotId>, ServingRole) const override {
     return refusal ? &*refusal : nullptr;
   }

@@ -46,7 +46,7 @@ class ClientKind:
 # Blocking clients retry a refusal at once, as redis-py does, and the others like ioredis.
 CLIENT_KINDS = {
     "serial": ClientKind(
-        "--connections=512 --pipeline=1", "--clients=blocking --connections=9000 --pipeline=1"
+        "--connections=512 --pipeline=1", "--clients=blocking --connections=5000 --pipeline=1"
     ),
     "pipelining": ClientKind(
         "--clients=blocking --connections=64 --pipeline=16",

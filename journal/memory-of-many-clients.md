@@ -1,0 +1,51 @@
+# The memory of many clients
+
+## Problem
+
+Buffers below 64 KiB were neither charged nor refused, so enough connections took a node past its
+`memory`: 487 of 256 MiB with 5,000 clients that did not read
+([bug 173](bug-173-unread-small-replies-exceed-memory.md)), and 781 MiB in a surge of cold reads.
+
+## What grows with the number of clients
+
+| Memory | Bound now |
+| --- | --- |
+| The connection itself | 8 KiB each, or 32 KiB with TLS, within a third of what the indexes leave. Further clients are refused, except administrators. Both sizes are estimates. |
+| Unsent replies below 64 KiB, and their queue entries | An eighth of that remainder |
+| Values that are loaded ahead, 32 for each connection | 2,048 loads per copy |
+| Values of up to 1 MiB that commands read | 8 MiB per copy, in arrival order |
+
+`client_memory.cc` sets the limits of all client quotas. The copies' shares, the staging permits and
+the import memory are still separate mechanisms.
+
+## Small replies
+
+| Option | Verdict |
+| --- | --- |
+| Charge each from 4 KiB on | Tried before: it filled the client memory, and other clients' writes failed |
+| Wait for memory | Tried before: [bug 243](bug-243-paused-readers-slow-other-clients.md). The wait depends on the clients that do not read. |
+| Count them in the socket layer | Reasoned: exact, but it misses the replies that wait for a commit, and the simulator |
+| **Measure all connections of a port now and then** | Chosen. A request pays one subtraction and one test of a flag. |
+
+A measurement follows each eighth of the limit in new replies. Dropping a client that has stopped
+reading frees memory without anyone's help, so nothing waits. Its unanswered writes have an unknown
+outcome, as after the timeout of 60 s. Replies that wait for a commit cannot be dropped, so past the
+limit requests are refused as in any overload.
+
+## Wrong guess
+
+Fixed fractions looked sufficient, and were for a node with empty caches. With full ones, 5,000
+clients that read cold values of 60 KB took it to 284 MiB: the caches shrink only every 100 ms. Each
+balancing step now grants the clients half of the distance between the resident size and `memory`,
+and a port with many small buffers refuses requests beyond that grant.
+
+## Tests
+
+`test_memory_cgroup.py` runs the primary in a cgroup whose limit is `memory` / 0.85, under five loads
+of 5,000 to 14,000 clients. `OverloadTest` has the limit on connections and the dropped readers.
+
+## Not covered
+
+The minimum of 144 MiB for large requests and replies stays, so that the largest value fits. A few
+very large values at once can still take a node of under 1 GiB past its `memory`. Cgroup version 2
+also counts the kernel's socket buffers, which was not tested.

@@ -1,0 +1,60 @@
+// When a socket's input arrived, including the time that it has spent in the kernel's buffer.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/units.h"
+
+namespace pinkv {
+
+// Of the input that one successful receive has added.
+struct InputTimes {
+  // Of its first and last byte. Bytes that waited in the kernel behind others count as having
+  // arrived with those.
+  MonotonicTime first_arrival_time;
+  MonotonicTime last_arrival_time;
+  MonotonicTime read_time;  // When its last byte left the kernel.
+  // Before its first byte, nothing arrived for at least this long, even if the process was paused.
+  Duration silence{};
+  // The sum of the pauses before and within it.
+  Duration pause_sum{};
+  bool is_throttled = false;  // The socket stopped reading, so the sender may have had to wait.
+};
+
+class InputTimer {
+ public:
+  // The kernel has input, and had none at `empty_time`.
+  void RecordArrival(MonotonicTime now, MonotonicTime empty_time) {
+    arrival_time_ = now;
+    empty_time_ = empty_time;
+  }
+  void RecordRead(MonotonicTime now) {
+    if (!std::exchange(has_unpublished_input_, true)) {
+      unpublished_.first_arrival_time = arrival_time_;
+      unpublished_.silence = std::max(empty_time_ - last_read_time_, Duration{});
+    }
+    unpublished_.pause_sum += std::max(arrival_time_ - last_read_time_, Duration{});
+    unpublished_.last_arrival_time = arrival_time_;
+    unpublished_.read_time = last_read_time_ = now;
+  }
+  void RecordThrottling() { unpublished_.is_throttled = true; }
+  void PublishInput() {
+    published_ = std::exchange(unpublished_, {});
+    has_unpublished_input_ = false;
+  }
+
+  const InputTimes& published() const { return published_; }
+  // Includes input that no receive has returned yet.
+  MonotonicTime last_read_time() const { return last_read_time_; }
+
+ private:
+  InputTimes published_;
+  InputTimes unpublished_;
+  MonotonicTime arrival_time_;
+  MonotonicTime empty_time_;
+  MonotonicTime last_read_time_;
+  bool has_unpublished_input_ = false;
+};
+
+}  // namespace pinkv

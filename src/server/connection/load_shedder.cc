@@ -1,0 +1,179 @@
+#include "server/connection/load_shedder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "server/connection/client_session.h"
+#include "server/connection/connection_guards.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint16_t kAllSlots = kSlotCount;
+constexpr size_t kBytesPerRefusedSlot = 40;
+// Each pause within a pipeline shortens the required one by this fraction of its length, so a
+// pipeline ends after about a second of pauses.
+constexpr int kRequiredPauseDivisor = 4;
+// Such a client has sent for kPipelineEndGap without waiting for its replies.
+constexpr Duration kMaxMultiplexerPause = kPipelineEndGap - kPipelineEndGap / kRequiredPauseDivisor;
+// InputTimes::silence omits the time since the last poll for input.
+constexpr Duration kHoldMargin = 10ms;
+// A client that waits for a refusal sends nothing else, which spares a saturated loop.
+constexpr Duration kLateRefusalDelay = 850ms;
+// With fewer waiting for it, the disk may be slow, but has no queue that refusals would shorten.
+constexpr uint64_t kMinQueuedReadCount = 32;
+// In an overload, each of those may be a full batch of a multiplexer.
+constexpr uint64_t kMinOverloadedReadCount = 4;
+// With fewer unsent replies, a connection is not what delays the commits.
+constexpr size_t kMinQueuedReplyCount = 64;
+
+}  // namespace
+
+LoadShedder::LoadShedder(ClientPort& port, Socket& socket, ReplyQueue& replies, uint64_t client_id)
+    : port_(port),
+      socket_(socket),
+      replies_(replies),
+      timer_(port.context.copy != nullptr ? socket.FindInputTimer() : nullptr),
+      client_id_(client_id),
+      reservation_(port.context.counters.client_memory, MemoryReservation::kSmallStepBytes) {}
+
+OverloadDetector& LoadShedder::GetDetector() const {
+  return port_.executor.admission().overload_detector();
+}
+
+bool LoadShedder::IsMultiplexer() const { return required_pause_ <= kMaxMultiplexerPause; }
+
+void LoadShedder::EndReceive() {
+  if (timer_ == nullptr) return;
+  const InputTimes& times = timer_->published();
+  received_bytes_ = unjudged_bytes_ = socket_.input().size();
+  if (partial_request_bytes_ == 0) {
+    const bool has_unanswered_requests = replies_.reply_count() > 0;
+    if (!refused_slots_.empty()) [[unlikely]]
+      EndRefusals(times);
+    UpdateRequiredPause(times, has_unanswered_requests);
+    starts_pipeline_ = !has_unanswered_requests;
+    is_batch_refused_ = false;
+  }
+  sent_reply_count_at_receive_ = replies_.CountSentReplies();
+}
+
+// A pause that ends with nothing outstanding restores the required one, so that the short stalls of
+// many pipelines do not add up.
+void LoadShedder::UpdateRequiredPause(const InputTimes& times, bool has_unanswered_requests) {
+  if (!has_unanswered_requests && refused_slots_.empty()) {
+    required_pause_ = std::min(required_pause_ + times.pause_sum, kPipelineEndGap);
+  } else if (!times.is_throttled) {
+    required_pause_ -= std::min(required_pause_, times.pause_sum / kRequiredPauseDivisor);
+  }
+}
+
+void LoadShedder::EndRefusals(const InputTimes& times) {
+  replies_.ReleaseHeldReply();
+  if (times.silence < required_pause_) return;
+  const bool is_new_input = times.first_arrival_time == port_.context.runtime.Now();
+  const uint64_t sent_count =
+      is_new_input ? replies_.CountSentReplies() : sent_reply_count_at_receive_;
+  absl::erase_if(refused_slots_, [&](const auto& entry) { return entry.second < sent_count; });
+  if (!refused_slots_.empty()) return;
+  has_forbidden_retry_ = false;
+  refused_slots_.rehash(0);
+  reservation_.Resize(0);
+}
+
+bool LoadShedder::IsInputAbandoned() const {
+  if (timer_ == nullptr || !starts_pipeline_ || received_bytes_ == 0) return false;
+  const MonotonicTime now = port_.context.runtime.Now();
+  return now - timer_->published().first_arrival_time >=
+         (GetDetector().IsOverloaded(now) ? kMaxInputDelay : kAbandonedRequestTimeout);
+}
+
+bool LoadShedder::JudgeBatch() {
+  if (timer_ == nullptr) return false;
+  const bool starts_pipeline = std::exchange(starts_pipeline_, false);
+  is_batch_refusable_ = starts_pipeline || IsMultiplexer();
+  if (!is_batch_refusable_) {
+    unjudged_bytes_ = socket_.input().size();
+    return is_batch_refused_;
+  }
+  const MonotonicTime now = port_.context.runtime.Now();
+  const MonotonicTime arrival_time = EstimateArrivalTime();
+  unjudged_bytes_ = socket_.input().size();
+  OverloadDetector& detector = GetDetector();
+  Duration delay = now - arrival_time;
+  if (starts_pipeline) detector.AddSample(now, OverloadDetector::kInput, delay);
+  if (IsMultiplexer()) {
+    const Duration commit_delay = EstimateCommitDelay(now);
+    delay = std::max(delay, commit_delay);
+    // The rest of a burst gets older too, but its client has stopped sending.
+    const Duration backlog = std::max(timer_->last_read_time() - arrival_time, commit_delay);
+    if (backlog_monitor_.AddSample(now, backlog)) detector.RecordBacklog(now, client_id_);
+  }
+  const Duration disk_delay = EstimateDiskDelay(now);
+  detector.AddSample(now, OverloadDetector::kDiskReads, disk_delay);
+  const Duration limit = IsMultiplexer() ? detector.GetBacklogLimit(now) : kMaxInputDelay;
+  is_input_late_ = detector.ExceedsDelayLimit(now, delay, limit);
+  is_batch_refused_ = is_input_late_ || detector.ExceedsDelayLimit(now, disk_delay);
+  return is_batch_refused_;
+}
+
+// Of the batch's first request. The bytes of one receive are assumed to have arrived evenly.
+MonotonicTime LoadShedder::EstimateArrivalTime() const {
+  const InputTimes& times = timer_->published();
+  const Duration span = times.last_arrival_time - times.first_arrival_time;
+  if (span == 0s || received_bytes_ == 0) return times.first_arrival_time;
+  const double later_fraction =
+      static_cast<double>(unjudged_bytes_) / static_cast<double>(received_bytes_);
+  return times.last_arrival_time - std::chrono::duration_cast<Duration>(span * later_fraction);
+}
+
+Duration LoadShedder::EstimateDiskDelay(MonotonicTime now) {
+  const uint64_t min_count =
+      GetDetector().IsOverloaded(now) ? kMinOverloadedReadCount : kMinQueuedReadCount;
+  Duration delay{};
+  const LoadCounts& loads = port_.load_counts;
+  if (loads.started_count - loads.finished_count >= min_count) {
+    delay = port_.load_drain_time.EstimateDrainTime(now, loads.started_count, loads.finished_count);
+  }
+  // These are the reads of values that are too large to be loaded ahead.
+  const ReadMemoryLimiter& reads = port_.context.copy->store.context().value_reads;
+  if (reads.permit_count() < min_count) return delay;
+  return std::max(delay, port_.read_drain_time.EstimateDrainTime(now, reads.requested_bytes(),
+                                                                 reads.released_bytes()));
+}
+
+Duration LoadShedder::EstimateCommitDelay(MonotonicTime now) {
+  const Store& store = port_.context.copy->store;
+  if (replies_.reply_count() < kMinQueuedReplyCount || !store.is_writing()) return {};
+  return port_.commit_drain_time.EstimateDrainTime(now, store.GetPendingEnd().value,
+                                                   store.commit_address().value);
+}
+
+bool LoadShedder::TryRefuseBatch() { return is_batch_refused_ |= is_batch_refusable_; }
+
+const Refusal* LoadShedder::FindOverloadRefusal(std::optional<SlotId> slot) const {
+  const bool is_refused = slot ? is_batch_refused_ || refused_slots_.contains(slot->value) ||
+                                     refused_slots_.contains(kAllSlots)
+                               : !refused_slots_.empty();
+  if (!is_refused) return nullptr;
+  const bool forbids_retry =
+      has_forbidden_retry_ || GetDetector().IsOverloadLasting(port_.context.runtime.Now());
+  return forbids_retry ? &GetLastingOverloadRefusal() : &GetOverloadRefusal();
+}
+
+void LoadShedder::RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal) {
+  has_forbidden_retry_ |= refusal.message == GetLastingOverloadRefusal().message;
+  ++port_.context.copy->overload_refusal_count;
+  const bool has_memory = reservation_.TryResize(refused_slots_.size() * kBytesPerRefusedSlot);
+  refused_slots_.try_emplace(slot && has_memory ? slot->value : kAllSlots,
+                             replies_.CountSentReplies() + replies_.reply_count());
+  if (required_pause_ == 0s) return;
+  const InputTimes& times = timer_->published();
+  MonotonicTime deadline = times.read_time + required_pause_ + kHoldMargin;
+  if (is_input_late_ && !IsMultiplexer()) {
+    deadline = std::max(deadline, times.first_arrival_time + kLateRefusalDelay);
+  }
+  replies_.HoldRunningReply(deadline);
+}
+
+}  // namespace pinkv
