@@ -230,7 +230,8 @@ at load averages of 50 to 80. In the one that was traced, false quotas of 70 to 
 a twentieth instead of an eighth. That change is not measured. A migration against a sync of the same
 files is not measured either.
 
-**Open.** Traces on links of 200 Mbit/s show two more defects.
+Traces on links of 200 Mbit/s showed two more defects, which [a controller for the link
+alone](link-controller.md) has since removed.
 
 - The rate still falls only after three slow windows, by 12% each, although the first shows the queue.
   A migration's start overshot for 0.6 s, the token bucket's queue was full, and a write waited 364 ms.

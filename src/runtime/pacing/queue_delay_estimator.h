@@ -1,10 +1,9 @@
-// Estimates the queues in both directions of one network path, from round trips that also include
-// two event loops. Pure.
-//
-// A busy loop delays some of the messages, and a link near its capacity delays nearly all. So it
-// follows the lower quartile of the round trips. See journal/background-pacing.md.
+// Estimates how long each message has waited in both directions of one network path. That includes
+// the two event loops, so the base is the lower quartile of the round trips. Pure. See
+// journal/link-controller.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -27,12 +26,13 @@ class QueueDelayEstimator {
     Duration outgoing_delay;
   };
 
-  // Returns an estimate at the end of each window of samples.
+  // Returns nullopt until the first window of samples has given a base.
   std::optional<Estimate> RecordSample(MonotonicTime now, Sample sample);
 
  private:
-  // Returns the lowest quartile of the last one or two periods.
-  Duration UpdateBaseRoundTrip(MonotonicTime now, Duration round_trip);
+  void FinishWindow(MonotonicTime now);
+  // The lowest quartile of the last one or two periods.
+  Duration GetBaseRoundTrip() const { return std::min(min_round_trip_, previous_min_round_trip_); }
 
   std::vector<Sample> window_;
   MonotonicTime window_start_;

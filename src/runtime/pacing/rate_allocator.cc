@@ -37,6 +37,11 @@ constexpr Duration kRepairIdleTimeout = 500ms;
 // The time constant of the moving average of required work.
 constexpr double kRequiredRateWindowSeconds = 0.25;
 
+// A commit also waits for a round trip, so a slower network makes a slower log write matter less.
+constexpr Duration kMinDiskTolerance = 500us;
+constexpr Duration kMaxDiskTolerance = 2ms;
+constexpr int kRoundTripAverageCount = 256;
+
 constexpr double kMinDiskRate = BackgroundScheduler::kMinDiskRate;
 constexpr double kMinLinkRate = BackgroundScheduler::kMinLinkRate;
 constexpr double kBytesPerOperation = BackgroundScheduler::kBytesPerOperation;
@@ -53,7 +58,8 @@ size_t GetIndex(LinkDirection direction) { return static_cast<size_t>(direction)
 }  // namespace
 
 RateAllocator::RateAllocator()
-    : disk_controller_(kMinDiskRate, 500us), link_controller_(kMinLinkRate, 1ms) {
+    : disk_controller_(kMinDiskRate, kMinDiskTolerance),
+      link_controllers_{LinkController(kMinLinkRate), LinkController(kMinLinkRate)} {
   static_assert(kQueues.size() == kQueueCount);
   for (const Queue& queue : kQueues) statistics_.queues.push_back({.name = queue.name});
 }
@@ -80,8 +86,8 @@ std::optional<Duration> RateAllocator::TryStartRelayStep(MonotonicTime now, uint
   relays_busy_until_ =
       std::max(start, now - kMaxRelayCredit) +
       ComputeDuration(byte_count, std::min(ComputeUnsharedRate(), max_transfer_rate_));
-  link_controller_.RecordBackgroundBytes(static_cast<double>(byte_count),
-                                         GetIndex(LinkDirection::kOutgoing));
+  link_controllers_.at(GetIndex(LinkDirection::kOutgoing))
+      .RecordBackgroundBytes(static_cast<double>(byte_count));
   return std::nullopt;
 }
 
@@ -95,7 +101,7 @@ uint64_t RateAllocator::ChooseStepBytes() const {
 Duration RateAllocator::ChargeCatchUp(uint64_t byte_count) {
   const auto bytes = static_cast<double>(byte_count);
   disk_controller_.RecordBackgroundBytes(bytes);
-  link_controller_.RecordBackgroundBytes(bytes, GetIndex(LinkDirection::kOutgoing));
+  link_controllers_.at(GetIndex(LinkDirection::kOutgoing)).RecordBackgroundBytes(bytes);
   return ComputeDuration(byte_count, ComputeUnsharedRate());
 }
 
@@ -115,7 +121,9 @@ double RateAllocator::ComputeLocalCeiling() const {
 }
 
 double RateAllocator::GetLinkRate(LinkDirection direction) const {
-  return link_controller_.GetRate(served_until_, GetIndex(direction));
+  return link_controllers_.at(GetIndex(direction))
+      .GetRate(served_until_)
+      .value_or(RateController::kMaxRate);
 }
 
 double RateAllocator::ComputeLinkLimit(LinkDirection direction) const {
@@ -148,12 +156,14 @@ void RateAllocator::RecordReadLatency(Duration latency) {
 }
 
 void RateAllocator::RecordRoundTrip(Duration round_trip) {
-  link_controller_.RecordLatency(served_until_, round_trip);
   statistics_.round_trips.Add(round_trip);
+  mean_round_trip_ +=
+      (std::min(round_trip, kMaxDiskTolerance) - mean_round_trip_) / kRoundTripAverageCount;
+  disk_controller_.SetLatencyTolerance(std::max(mean_round_trip_, kMinDiskTolerance));
 }
 
 void RateAllocator::RecordQueueDelay(LinkDirection direction, Duration delay) {
-  link_controller_.RecordQueueDelay(delay, GetIndex(direction));
+  link_controllers_.at(GetIndex(direction)).RecordQueueDelay(served_until_, delay);
   repair_share_.RecordQueueDelay(served_until_, delay, GetIndex(direction));
 }
 
@@ -249,8 +259,13 @@ void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
     }
   }
   if (direction_count == 0 || unused_ceiling <= 0) return;
+  // A probe of either controller leaves the repairs only their floor.
+  const bool is_probing =
+      disk_controller_.IsProbing(served_until_) || repair_share_.IsProbing(served_until_);
   const double quota_rate =
-      disk_quota_.GetTransferLimit(served_until_).value_or(RateController::kMaxRate) - other_rate;
+      is_probing ? 0
+                 : disk_quota_.GetTransferLimit(served_until_).value_or(RateController::kMaxRate) -
+                       other_rate;
   for (const LinkDirection direction : kDirections) {
     const size_t index = FindTransferQueue(WorkClass::kRepair, direction);
     if (GetBacklog(index) <= 0) continue;
@@ -258,7 +273,7 @@ void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
         served_until_, GetIndex(direction), direction_count, GetLinkRate(direction), quota_rate);
     rates[index] += std::clamp(share - rates[index], 0.0, unused_ceiling / direction_count);
     // The disk's controller may have taken the repair's queue for its baseline.
-    if (repair_share_.IsDiskSaturated(served_until_)) {
+    if (is_probing || repair_share_.IsDiskSaturated(served_until_)) {
       rates[index] = std::min(rates[index], std::max({share, kMinDiskRate, min_transfer_rate_}));
     }
   }
@@ -303,7 +318,7 @@ void RateAllocator::ServeUntil(MonotonicTime now) {
       disk_controller_.RecordBackgroundBytes(byte_count);
       disk_quota_.RecordBackgroundBytes(byte_count);
       if (const auto direction = kQueues[index].direction) {
-        link_controller_.RecordBackgroundBytes(byte_count, GetIndex(*direction));
+        link_controllers_.at(GetIndex(*direction)).RecordBackgroundBytes(byte_count);
         if (kQueues[index].work_class == WorkClass::kRepair) {
           repair_share_.RecordBytes(now, byte_count, GetIndex(*direction));
         }

@@ -10,6 +10,7 @@
 
 #include "runtime/pacing/background_scheduler.h"
 #include "runtime/pacing/bandwidth_quota.h"
+#include "runtime/pacing/link_controller.h"
 #include "runtime/pacing/pacing_statistics.h"
 #include "runtime/pacing/rate_controller.h"
 #include "runtime/pacing/repair_share.h"
@@ -78,14 +79,15 @@ class RateAllocator {
   // Limits all classes together.
   RateController disk_controller_;
   BandwidthQuota disk_quota_;
-  // Limits the transfers, with one flow for each LinkDirection.
-  RateController link_controller_;
+  // Limit the transfers. By LinkDirection.
+  std::array<LinkController, 2> link_controllers_;
   RepairShare repair_share_;
   MonotonicTime served_until_;
   std::array<MonotonicTime, 2> repair_active_until_{};  // By LinkDirection.
   MonotonicTime transfers_paused_until_;
   MonotonicTime relays_busy_until_;
   double required_rate_ = 0;
+  Duration mean_round_trip_{};
   // Both are cumulative.
   PerQueue requested_bytes_{};
   PerQueue served_bytes_{};

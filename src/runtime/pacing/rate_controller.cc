@@ -55,21 +55,14 @@ constexpr double kProbeFractionOfMinRate = 0.25;
 }  // namespace
 
 RateController::RateController(double min_rate, Duration latency_tolerance)
-    : min_rate_(min_rate), latency_tolerance_(ToFractionalSeconds(latency_tolerance)) {
-  for (Flow& flow : flows_) {
-    flow.pace = flow.pace_before_congestion = {.rate = 2 * min_rate, .congested_rate = min_rate};
-  }
-}
+    : min_rate_(min_rate),
+      latency_tolerance_(ToFractionalSeconds(latency_tolerance)),
+      pace_{.rate = 2 * min_rate, .congested_rate = min_rate},
+      pace_before_congestion_(pace_) {}
 
-double RateController::GetRate(MonotonicTime now, size_t flow) const {
+double RateController::GetRate(MonotonicTime now) const {
   if (IsIdle(now)) return kMaxRate;
-  return probe_ ? kProbeFractionOfMinRate * min_rate_ : flows_.at(flow).pace.rate;
-}
-
-void RateController::RecordQueueDelay(Duration delay, size_t flow) {
-  FlowWindow& window = flows_.at(flow).window;
-  window.queue_delay_sum += ToFractionalSeconds(delay);
-  ++window.queue_delay_count;
+  return probe_ ? kProbeFractionOfMinRate * min_rate_ : pace_.rate;
 }
 
 bool RateController::IsIdle(MonotonicTime now) const {
@@ -97,10 +90,7 @@ void RateController::RecordLatency(MonotonicTime now, Duration latency) {
     if (probe_) windows_since_baseline_ = 0;
     probe_.reset();
     consecutive_slow_window_count_ = 0;
-    for (Flow& flow : flows_) {
-      flow.throughput = kMaxRate;
-      flow.window = {};
-    }
+    throughput_ = kMaxRate;
     window_ = {.start = now};
     return;
   }
@@ -112,7 +102,8 @@ void RateController::RecordLatency(MonotonicTime now, Duration latency) {
   // Each sample is weighted by its length, like the number of requests that arrive during it.
   const double mean_latency =
       window_.latency_sum > 0 ? window_.squared_latency_sum / window_.latency_sum : 0;
-  for (Flow& flow : flows_) FinishFlowWindow(flow, ToFractionalSeconds(now - window_.start));
+  const double throughput = window_.byte_count / ToFractionalSeconds(now - window_.start);
+  recent_throughput_ = std::max(throughput, std::exchange(throughput_, throughput));
   if (probe_) {
     FinishProbeWindow(mean_latency);
   } else {
@@ -122,28 +113,11 @@ void RateController::RecordLatency(MonotonicTime now, Duration latency) {
   window_ = {.start = now};
 }
 
-void RateController::FinishFlowWindow(Flow& flow, double seconds) const {
-  const FlowWindow window = std::exchange(flow.window, {});
-  const double previous_throughput = std::exchange(flow.throughput, window.byte_count / seconds);
-  flow.recent_throughput = std::max(flow.throughput, previous_throughput);
-  flow.is_queue_empty = window.queue_delay_sum < window.queue_delay_count * latency_tolerance_ / 2;
-}
-
-bool RateController::IsActive(const Flow& flow) const {
-  return flow.recent_throughput > 1.01 * min_rate_;
-}
-
-bool RateController::MayCauseLatency(const Flow& flow) const {
-  return IsActive(flow) && !flow.is_queue_empty;
-}
+bool RateController::IsActive() const { return recent_throughput_ > 1.01 * min_rate_; }
 
 void RateController::FinishPacingWindow(MonotonicTime now, double latency) {
-  const bool is_baseline =
-      std::ranges::none_of(flows_, std::bind_front(&RateController::IsActive, this));
-  if (is_baseline) RecordBaseline(latency);
-  const bool is_slow =
-      latency > latency_limit_ &&
-      std::ranges::any_of(flows_, std::bind_front(&RateController::MayCauseLatency, this));
+  if (!IsActive()) RecordBaseline(latency);
+  const bool is_slow = latency > latency_limit_ && IsActive();
   consecutive_slow_window_count_ = is_slow ? consecutive_slow_window_count_ + 1 : 0;
   // A queue builds gradually, so a sudden stall is noise unless it persists.
   if (consecutive_slow_window_count_ == 1 && latency > latency_limit_ + kStallSeconds) {
@@ -154,12 +128,10 @@ void RateController::FinishPacingWindow(MonotonicTime now, double latency) {
   const bool must_decrease =
       consecutive_slow_window_count_ >= SelectSensitivity(is_noisy_).slow_windows_per_decrease &&
       latency > kDrainingRatio * previous_latency_;
-  for (Flow& flow : flows_) {
-    if (!is_slow || !MayCauseLatency(flow)) {
-      AdjustUncongestedRate(flow);
-    } else if (must_decrease) {
-      DecreaseRate(flow);
-    }
+  if (!is_slow) {
+    AdjustUncongestedRate();
+  } else if (must_decrease) {
+    DecreaseRate();
   }
 
   if (baseline_count_ == 0 || consecutive_slow_window_count_ >= kSlowWindowsPerProbe ||
@@ -181,39 +153,41 @@ void RateController::FinishProbeWindow(double latency) {
     return;
   } else {
     // The latency is high without background work too, so the decreases were wrong.
-    for (Flow& flow : flows_) flow.pace = flow.pace_before_congestion;
+    pace_ = pace_before_congestion_;
   }
   RecordBaseline(latency);
 }
 
-void RateController::AdjustUncongestedRate(Flow& flow) const {
-  Pace& pace = flow.pace;
-  if (flow.throughput >= kMinUtilization * pace.rate) {
-    IncreaseRate(pace);
-  } else if (!IsActive(flow) && pace.rate > 2 * min_rate_) {
-    pace.rate *= kUnusedRateDecay;
+void RateController::AdjustUncongestedRate() {
+  if (throughput_ >= kMinUtilization * pace_.rate) {
+    IncreaseRate();
+  } else if (!IsActive() && pace_.rate > 2 * min_rate_) {
+    pace_.rate *= kUnusedRateDecay;
   }
-  flow.pace_before_congestion = pace;
+  pace_before_congestion_ = pace_;
 }
 
-void RateController::IncreaseRate(Pace& pace) const {
-  const double distance = 1 - pace.congested_rate / pace.rate;
+void RateController::IncreaseRate() {
+  const double distance = 1 - pace_.congested_rate / pace_.rate;
   double increase = distance * (distance < 0 ? -kGainBelowCongestedRate : kGainAboveCongestedRate);
   // A throttle's burst allowance hides an overshoot for several short windows.
   if (!is_noisy_) increase *= std::min(1.0, 2 * std::abs(distance));
   const double min_increase = SelectSensitivity(is_noisy_).min_increase;
-  pace.rate =
-      std::min(pace.rate * (1 + std::clamp(increase, min_increase, kMaxIncrease)), kMaxRate);
+  pace_.rate =
+      std::min(pace_.rate * (1 + std::clamp(increase, min_increase, kMaxIncrease)), kMaxRate);
 }
 
-void RateController::DecreaseRate(Flow& flow) const {
-  Pace& pace = flow.pace;
+void RateController::DecreaseRate() {
   const double used_rate =
-      std::clamp(flow.recent_throughput / kMinUtilization, kMinUtilization * pace.rate, pace.rate);
+      std::clamp(recent_throughput_ / kMinUtilization, kMinUtilization * pace_.rate, pace_.rate);
   // Latency is reported on completion, so a short window shows the effect of the previous rate.
   const bool is_delayed = !is_noisy_ && consecutive_slow_window_count_ > 1;
-  pace.congested_rate = is_delayed ? used_rate / kDecreaseRatio : used_rate;
-  pace.rate = std::max(kDecreaseRatio * used_rate, min_rate_);
+  pace_.congested_rate = is_delayed ? used_rate / kDecreaseRatio : used_rate;
+  // Work with a guaranteed rate may have caused the congestion, far above this controller's rate.
+  if (kMinUtilization * recent_throughput_ > pace_.rate && recent_throughput_ < kMaxRate) {
+    pace_.congested_rate = recent_throughput_;
+  }
+  pace_.rate = std::max(kDecreaseRatio * used_rate, min_rate_);
 }
 
 }  // namespace pinkv

@@ -1,12 +1,9 @@
-// Finds the background rate just below the one at which one resource's foreground latency rises.
+// Finds the background rate just below the one at which a disk's foreground latency rises.
 //
 // A throttle delays the foreground in every window, and noise does not. So "slow" is relative to
 // the tail of the windows without background work, and if those vary, only consecutive slow windows
 // lower the rate. The rate grows slowly near the last congested rate and quickly far from it.
-//
-// The two directions of a link are two flows, which share the latency and have a rate each. A flow
-// whose own queue is known to be empty is not the cause of a slow window. See
-// journal/background-pacing.md.
+// See journal/background-pacing.md.
 #pragma once
 
 #include <array>
@@ -21,20 +18,21 @@ namespace pinkv {
 class RateController {
  public:
   static constexpr double kMaxRate = 64 * kGiB;
-  static constexpr size_t kFlowCount = 2;
 
   // Outside probes the rate is at least `min_rate`. Latency may exceed its baseline by half
   // plus `latency_tolerance`.
   RateController(double min_rate, Duration latency_tolerance);
 
-  void RecordBackgroundBytes(double byte_count, size_t flow = 0) {
-    flows_.at(flow).window.byte_count += byte_count;
+  void RecordBackgroundBytes(double byte_count) { window_.byte_count += byte_count; }
+  // Takes effect with the next baseline, within seconds.
+  void SetLatencyTolerance(Duration tolerance) {
+    latency_tolerance_ = ToFractionalSeconds(tolerance);
   }
-  // Optional. The time that the bytes of `flow` have recently waited for the resource.
-  void RecordQueueDelay(Duration delay, size_t flow);
   void RecordLatency(MonotonicTime now, Duration latency);
   // kMaxRate while there is no foreground work to protect.
-  double GetRate(MonotonicTime now, size_t flow = 0) const;
+  double GetRate(MonotonicTime now) const;
+  // The rate is then very low. Work that continues would become part of the baseline.
+  bool IsProbing(MonotonicTime now) const { return probe_ && !IsIdle(now); }
 
  private:
   static constexpr size_t kBaselineWindowCount = 24;
@@ -44,27 +42,12 @@ class RateController {
     MonotonicTime start;
     double latency_sum = 0;
     double squared_latency_sum = 0;
+    double byte_count = 0;
   };
 
   struct Pace {
     double rate;
     double congested_rate;
-  };
-
-  struct FlowWindow {
-    double byte_count = 0;
-    double queue_delay_sum = 0;
-    int queue_delay_count = 0;
-  };
-
-  struct Flow {
-    Pace pace{};
-    Pace pace_before_congestion{};
-    FlowWindow window;
-    // These describe the last finished window.
-    double throughput = 0;
-    double recent_throughput = 0;  // The maximum with the window before.
-    bool is_queue_empty = false;   // Also false if it is unknown.
   };
 
   // Almost stops the background work, to measure the baseline.
@@ -75,18 +58,20 @@ class RateController {
 
   bool IsIdle(MonotonicTime now) const;
   void RecordBaseline(double latency);
-  void FinishFlowWindow(Flow& flow, double seconds) const;
-  bool IsActive(const Flow& flow) const;
-  bool MayCauseLatency(const Flow& flow) const;
+  bool IsActive() const;
   void FinishPacingWindow(MonotonicTime now, double latency);
   void FinishProbeWindow(double latency);
-  void AdjustUncongestedRate(Flow& flow) const;
-  void IncreaseRate(Pace& pace) const;
-  void DecreaseRate(Flow& flow) const;
+  void AdjustUncongestedRate();
+  void IncreaseRate();
+  void DecreaseRate();
 
   double min_rate_;
   double latency_tolerance_;
-  std::array<Flow, kFlowCount> flows_;
+  Pace pace_;
+  Pace pace_before_congestion_;
+  // These describe the last finished window.
+  double throughput_ = 0;
+  double recent_throughput_ = 0;  // The maximum with the window before.
 
   std::optional<MonotonicTime> last_sample_time_;
   Window window_;

@@ -28,6 +28,7 @@ class RepairShare {
     link_floors_.at(flow).RecordDelay(now, delay);
   }
 
+  bool IsProbing(MonotonicTime now) const { return disk_controller_.IsProbing(now); }
   bool IsDiskSaturated(MonotonicTime now) const { return disk_floor_.IsReduced(now); }
 
   // For each of `direction_count` directions that have a repair. `link_rate` keeps the link free of
@@ -45,12 +46,13 @@ class RepairShare {
   static constexpr Duration kLatencyTolerance = 2ms;
   // An IOPS cap that the clients nearly reach delays commits by up to about 40 ms.
   static constexpr Duration kSaturatedDiskDelay = 50ms;
-  static constexpr Duration kSaturatedLinkDelay = 15ms;
+  // The receive windows keep the queue of a saturated link of 500 Mbit/s below 14 ms.
+  static constexpr Duration kSaturatedLinkDelay = 4ms;
 
   RateController disk_controller_{RepairFloor::kMaxRate, kLatencyTolerance};
   RepairFloor disk_floor_{kSaturatedDiskDelay};
-  std::array<RepairFloor, RateController::kFlowCount> link_floors_{
-      RepairFloor(kSaturatedLinkDelay), RepairFloor(kSaturatedLinkDelay)};
+  std::array<RepairFloor, 2> link_floors_{RepairFloor(kSaturatedLinkDelay),
+                                          RepairFloor(kSaturatedLinkDelay)};
 };
 
 }  // namespace pinkv

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "simulation/environment/seeded_random.h"
 
 namespace pinkv {
@@ -9,10 +12,11 @@ namespace {
 
 class QueueDelayEstimatorTest : public testing::Test {
  protected:
-  // Returns the mean estimate. The clocks differ by a value that wraps, and drift by 100 ppm.
+  // Returns the lower quartiles of the estimates. The clocks differ by a value that wraps, and
+  // drift by 100 ppm.
   QueueDelayEstimator::Estimate RunPath(Duration duration, Duration incoming, Duration outgoing) {
-    QueueDelayEstimator::Estimate sum{};
-    int64_t estimate_count = 0;
+    std::vector<Duration> incoming_delays;
+    std::vector<Duration> outgoing_delays;
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       const Duration loop_delay = random.DrawBelow(100) < busy_percent ? 5ms : 0ms;
       const Duration offset = (now - MonotonicTime{}) / 10'000 - 3ms;
@@ -20,11 +24,13 @@ class QueueDelayEstimatorTest : public testing::Test {
           now, {2ms + incoming + outgoing + loop_delay,
                 static_cast<uint32_t>((offset + 1ms + incoming + loop_delay) / 1us)});
       if (!estimate) continue;
-      sum.incoming_delay += estimate->incoming_delay;
-      sum.outgoing_delay += estimate->outgoing_delay;
-      ++estimate_count;
+      incoming_delays.push_back(estimate->incoming_delay);
+      outgoing_delays.push_back(estimate->outgoing_delay);
     }
-    return {sum.incoming_delay / estimate_count, sum.outgoing_delay / estimate_count};
+    std::ranges::sort(incoming_delays);
+    std::ranges::sort(outgoing_delays);
+    const size_t index = incoming_delays.size() / 4;
+    return {incoming_delays.at(index), outgoing_delays.at(index)};
   }
 
   QueueDelayEstimator estimator;

@@ -31,25 +31,12 @@ class RateControllerTest : public testing::Test {
       }
       const std::chrono::duration<double> queue_delay(queued_bytes / capacity);
       controller.RecordBackgroundBytes(sent_bytes);
-      if (reports_queue_delay) {
-        controller.RecordQueueDelay(std::chrono::ceil<Duration>(queue_delay), 0);
-        RunOtherDirection(kStepSeconds);
-      }
-      const Duration loop_delay =
-          loop_delay_per_mib * static_cast<int64_t>(sent_bytes) / int64_t{kMiB};
-      controller.RecordLatency(now, (now < noise_end ? 10 : 1) * base_latency + loop_delay +
+      controller.RecordLatency(now, (now < noise_end ? 10 : 1) * base_latency +
                                         std::chrono::ceil<Duration>(queue_delay));
       result.utilization += delivered_bytes / (capacity * kStepSeconds) / step_count;
       result.mean_queue_seconds += queue_delay.count() / step_count;
     }
     return result;
-  }
-
-  // It is never the limit.
-  void RunOtherDirection(double seconds) {
-    controller.RecordBackgroundBytes(std::min(controller.GetRate(now, 1), other_demand) * seconds,
-                                     1);
-    controller.RecordQueueDelay(0s, 1);
   }
 
   static constexpr double kBufferBytes = 4 * kMiB;
@@ -61,9 +48,6 @@ class RateControllerTest : public testing::Test {
   double capacity = 60e6;
   uint64_t noise_bursts_per_second = 0;
   double queued_bytes = 0;
-  bool reports_queue_delay = false;
-  Duration loop_delay_per_mib{};  // Of the bytes sent in the same millisecond.
-  double other_demand = 0;
 };
 
 TEST_F(RateControllerTest, FillsLinkWithoutStandingQueue) {
@@ -89,28 +73,6 @@ TEST_F(RateControllerTest, AdoptsHigherBaseline) {
   RunLink(20s);
   base_latency = 30ms;
   EXPECT_GT(RunLink(20s).utilization, 0.8);
-}
-
-TEST_F(RateControllerTest, DelayOutsideTheLinkDoesNotLowerTheRate) {
-  reports_queue_delay = true;
-  capacity = 1000e6;
-  loop_delay_per_mib = 40ms;
-  controller.RecordLatency(now, base_latency);
-  RunLink(2s);
-  EXPECT_GT(RunLink(20s).utilization, 0.8);
-}
-
-TEST_F(RateControllerTest, CongestedDirectionDoesNotSlowTheOther) {
-  reports_queue_delay = true;
-  other_demand = 300e6;
-  controller.RecordLatency(now, base_latency);
-  RunLink(10s);
-  const Measurement result = RunLink(60s);
-  EXPECT_GT(result.utilization, 0.8);
-  EXPECT_LT(result.mean_queue_seconds, 0.003);
-  // A probe lowers both rates.
-  while (controller.GetRate(now) < 6 * kMiB) RunLink(1ms);
-  EXPECT_GT(controller.GetRate(now, 1), other_demand);
 }
 
 }  // namespace
