@@ -50,27 +50,42 @@ bool LogAdmission::IsLearner() const {
 }
 
 bool LogAdmission::BeginMessage() {
-  if (reservation_.byte_count() > 0) reservation_ = {};
+  ReleaseWrittenBytes();
   return IsLearner();
+}
+
+// The log that is not written yet takes its size again in its checkpoint.
+uint64_t LogAdmission::ComputeReservedBytes(uint64_t byte_count) const {
+  return 2 * (store_.log().end().address - store_.log().durable_address() + byte_count);
+}
+
+// No measurement of the free space includes the rest, which may be several messages.
+void LogAdmission::ReleaseWrittenBytes() {
+  if (reservation_.byte_count() > 0) reservation_.Shrink(ComputeReservedBytes(0));
+}
+
+Task<> LogAdmission::WaitForSpaceChange() {
+  co_await disk_space_.WaitForChange(context_.runtime, kLogSpacePollInterval);
+  ReleaseWrittenBytes();
 }
 
 Task<Status> LogAdmission::WaitForSpace(uint64_t byte_count) {
   Runtime& runtime = context_.runtime;
   while (ShouldPauseSeeding()) {
     if (!std::exchange(history_.was_paused, true)) runtime.ReachProbe("sync.log_paused");
-    co_await disk_space_.WaitForChange(runtime, kLogSpacePollInterval);
+    co_await WaitForSpaceChange();
   }
   while (byte_count > 0 && co_await ShouldPauseCatchUp(byte_count)) {
     const bool was_marked = IsMarkedFull();
-    co_await disk_space_.WaitForChange(runtime, kLogSpacePollInterval);
-    // This discards the batches in flight.
-    if (was_marked) co_return MakeError(ErrorCode::kNoSpace, "the disk is too full to catch up");
+    co_await WaitForSpaceChange();
+    // This discards the batches in flight, and the reservation.
+    if (was_marked && reservation_.byte_count() == 0) {
+      co_return MakeError(ErrorCode::kNoSpace, "the disk is too full to catch up");
+    }
   }
   CO_RETURN_IF_ERROR(CheckLogRestart());
   if (store_.context().disk_pressure != DiskPressure::kLow) {
-    // The log that is not written yet takes its size again in its checkpoint.
-    const uint64_t unwritten_bytes = store_.log().end().address - store_.log().durable_address();
-    reservation_ = disk_space_.ReserveUnconditionally(2 * (unwritten_bytes + byte_count));
+    reservation_ = disk_space_.ReserveUnconditionally(ComputeReservedBytes(byte_count));
   }
   co_return {};
 }

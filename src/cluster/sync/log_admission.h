@@ -28,8 +28,8 @@ class LogAdmission {
 
   // Called for each message. Returns true if it has to pass WaitForSpace, as a learner's does.
   bool BeginMessage();
-  // Returns once `byte_count` more bytes may be appended. They stay reserved until the next
-  // message. An error ends the stream.
+  // Returns once `byte_count` more bytes may be appended. They stay reserved until they are
+  // written. An error ends the stream.
   Task<Status> WaitForSpace(uint64_t byte_count);
 
   // Nothing releases the log of a full sync before its first slot group is installed. So a learner
@@ -43,6 +43,9 @@ class LogAdmission {
 
  private:
   bool IsLearner() const;
+  uint64_t ComputeReservedBytes(uint64_t byte_count) const;
+  void ReleaseWrittenBytes();
+  Task<> WaitForSpaceChange();
   bool IsMarkedFull() const;
   bool ShouldPauseSeeding() const;
   uint64_t ComputeRequiredBytes(const DiskSpace& space, uint64_t byte_count) const;
