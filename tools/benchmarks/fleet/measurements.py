@@ -140,9 +140,14 @@ class Measurements:
         return sorted(violations)
 
     def find_outage(self, span: Span) -> tuple[str, Span] | None:
-        """Returns the server that is silent longest, with its last echo and its next one."""
+        """Returns the server that is silent longest, with its last echo and its next one.
+
+        A server that was lost before the trial does not count.
+        """
         outages = []
         for node in self.servers:
+            if not self.servers[node]["echoes"]:
+                continue
             times = [at for at, _ in self._list_samples(node, "echoes", span)]
             outages += [
                 ((earlier, later), node)
