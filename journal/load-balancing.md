@@ -85,3 +85,23 @@ The failover outage did not change. One shard on three VMs at 10,000 writes/s, w
 | --- | --- | --- |
 | Primary killed | 64 to 101 ms | 54 to 91 ms |
 | Primary paused | 652 to 695 ms | 647 to 716 ms |
+
+## Machines that are starved of CPU
+
+At [180 nodes](where-the-time-goes.md), the tail of the requests was the 19 to 35 shards whose primary's
+VM lost over 0.4 cores to steal time. Their median p99 was 109 ms against 22, and 1,303 against 27 at
+twice the load. Nine in ten had a quiet replica. The flag `overloaded` did not help: such a node uses
+a quarter of its cores, a node's only primary never moved, and the planner even moved primaries to
+these machines.
+
+| Option | Verdict |
+| --- | --- |
+| Compare each primary's request latency with the others' | Rejected (reasoned). It also depends on the commands, the cache and the replicas, so a move may not help. |
+| The lateness of a timer | Rejected (reasoned). It needs frequent wakeups, and a busy loop is late too. |
+| Set `overloaded` for steal time | Rejected. That flag may come from a cold cache, so it moves one primary in four minutes. |
+| **A flag of its own, from `/proc/stat`** | Chosen. It is the quantity that matched the slow shards. It misses a slow machine that reports no steal time. |
+
+A target may get as much load as the upper quartile of the healthy nodes. With the maximum, a node
+beside a hot shard's would get three primaries, which a throttled disk does not carry. Some VMs were
+slow for a minute and others for the whole run, so the flag needs about 15 s to rise and two minutes to
+clear. A sync takes a starved source last, because one had held a replacement up for 60 s.

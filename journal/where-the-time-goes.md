@@ -67,3 +67,8 @@ The machines were not busy, so there is no point in giving each less to do.
 | Repairs share one link | 166 s against 40 | Spread them |
 | The typical write waits for the node's own batching | The tick takes 1.9 ms, and the commit 2.1 ms more than its round trip and log write | The request path |
 | Throttled, the wall is read IOPS | 0.13 reads per request are 90% of the fleet's cap | Fewer cache misses |
+
+## Questions after the changes
+
+3. On 13 servers, throttled and not: does the new link controller shorten moves on a real network,
+   and what does it cost the clients? Loopback has neither the noise nor the gradual queue of a VM's link.

@@ -172,7 +172,7 @@ void PrimaryLoadGraph::ApplyMove(const Move& move) {
 
 bool AcceptsPrimaries(const NodeRecord& node) {
   return !node.is_retired && !node.is_down && !node.is_stopping && !node.is_disk_full &&
-         !node.is_disk_failed && !node.is_overloaded;
+         !node.is_disk_failed && !node.is_overloaded && !node.is_cpu_starved;
 }
 
 std::string FindPreferredSuccessor(const ClusterView& view, ShardId shard) {

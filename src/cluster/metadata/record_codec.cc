@@ -79,7 +79,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_down, is_lost, format_level, is_stopping,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies, host_id,
-                                                boot_id, stop_id, max_copy_count, is_memory_low)
+                                                boot_id, stop_id, max_copy_count, is_memory_low,
+                                                is_cpu_starved)
 
 // An array, because every listing of the prefix includes all reservations.
 void to_json(Json& output, const PortReservation& reservation) {

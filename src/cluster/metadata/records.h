@@ -87,6 +87,7 @@ struct NodeRecord {
   bool is_disk_full = false;    // Only the space that its copies reserve is free.
   std::string secret_proof;     // See admin/secret_proof.h. Releases before 0.3 wrote none.
   bool is_disk_failed = false;  // Its copies move away. See supervision/disk_tester.h.
+  bool is_cpu_starved = false;  // Its primaries move away. See admin/overload_monitor.h.
   bool is_overloaded = false;   // It gets no further primary. See admin/overload_monitor.h.
   // The copies on the disk that an operator has declared lost. See admin/disk_loss.h.
   std::vector<CopyId> lost_copies{};

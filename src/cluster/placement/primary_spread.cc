@@ -54,8 +54,10 @@ class PrimarySpreader {
     MetadataTransaction transaction;
     std::vector<std::string> descriptions;
     for (const size_t source : sources) {
-      if (is_busy_[source] || graph_.nodes()[source].shard_indexes.size() < 2) continue;
-      std::vector<Move> moves = FindEarlyMoves(source);
+      if (is_busy_[source]) continue;
+      std::vector<Move> moves = FindMovesOffStarvedNode(source);
+      if (moves.empty() && graph_.nodes()[source].shard_indexes.size() < 2) continue;
+      if (moves.empty()) moves = FindEarlyMoves(source);
       if (moves.empty()) moves = FindStableMoves(source);
       if (transaction.writes.size() + moves.size() > MetadataTransaction::kMaxOperations) break;
       for (const Move& move : moves) {
@@ -84,7 +86,9 @@ class PrimarySpreader {
     const PrimaryLoadGraph::Node& source = graph_.nodes()[shard.node_index];
     return fmt::format("shard {} (load {}) from {} ({}{}) to {} ({})", shard.record->id, shard.load,
                        source.record->name, source.load,
-                       source.record->is_overloaded ? ", overloaded" : "",
+                       source.record->is_cpu_starved  ? ", starved of CPU"
+                       : source.record->is_overloaded ? ", overloaded"
+                                                      : "",
                        GetTarget(move).record->name, GetTarget(move).load);
   }
 
@@ -109,6 +113,25 @@ class PrimarySpreader {
   bool IsPossible(const Move& move) const {
     return !is_moving_[move.shard_index] && !is_busy_[move.target_index] &&
            AcceptsPrimaries(*GetTarget(move).record);
+  }
+
+  // A target may get about as much load as many healthy nodes already carry.
+  std::vector<Move> FindMovesOffStarvedNode(size_t source) const {
+    if (history_ == nullptr || !graph_.nodes()[source].record->is_cpu_starved) return {};
+    std::vector<int64_t> loads;
+    for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
+      if (AcceptsPrimaries(*node.record)) loads.push_back(node.load);
+    }
+    if (loads.empty()) return {};
+    const auto quartile = loads.begin() + std::ssize(loads) * 3 / 4;
+    std::ranges::nth_element(loads, quartile);
+    const int64_t source_load = graph_.nodes()[source].load;
+    const auto get_limit = [&](int64_t shard_load) -> int64_t {
+      if (shard_load < kMinEarlyGain) return 0;
+      return std::max(*quartile, source_load) + shard_load / 4;
+    };
+    return graph_.FindMoves(source, get_limit,
+                            std::bind_front(&PrimarySpreader::MayMoveEarly, this, source));
   }
 
   std::vector<Move> FindStableMoves(size_t source) const {

@@ -25,7 +25,7 @@ bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
 }
 
 // Prefers a replica that stays, because it has to produce newer files anyway and a replaced one
-// then need not. The primary comes last.
+// then need not. The primary comes last, apart from a machine that is starved of CPU.
 std::vector<Member> ListSyncSources(const CopyContext& context, const ShardMetadata& metadata) {
   const ShardRecord& record = metadata.record();
   std::vector<Member> sources = record.members;
@@ -33,7 +33,8 @@ std::vector<Member> ListSyncSources(const CopyContext& context, const ShardMetad
     return member.copy == context.self.copy || IsSuperseded(record, member);
   });
   std::ranges::sort(sources, {}, [&](const Member& member) {
-    return std::tuple(member.copy == record.primary, !IsPlaced(metadata.placement(), member.node),
+    return std::tuple(context.cluster.view()->HasNodeFlag(member.node, &NodeRecord::is_cpu_starved),
+                      member.copy == record.primary, !IsPlaced(metadata.placement(), member.node),
                       member.copy);
   });
   return sources;

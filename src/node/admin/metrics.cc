@@ -102,6 +102,8 @@ void AddNodeMetrics(MetricWriter& writer, const NodeReport& report,
                   resources.log_write_limit);
   writer.AddGauge("cold_read_cap", "Value reads per second at which the disk stalled; 0 if none.",
                   "", resources.cold_read_cap);
+  writer.AddGauge("stolen_cpu_ratio", "The share of the CPU time that the hypervisor withholds.",
+                  "", resources.stolen_cpu_ratio);
   writer.AddCounter("cpu_seconds_per_core_total", "CPU time, divided by the usable cores.", "",
                     static_cast<double>(resources.activity.cpu_time_per_core_us) / 1e6);
 }

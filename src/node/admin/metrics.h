@@ -16,6 +16,7 @@ struct NodeResources {
   double log_write_limit = 0;
   std::map<std::string, uint64_t> unhealthy_counts;  // By condition name.
   double cold_read_cap = 0;
+  double stolen_cpu_ratio = 0;
   NodeActivity activity;
   PacingStatistics pacing;
 };

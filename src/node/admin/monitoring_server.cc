@@ -28,6 +28,7 @@ Task<Response> BuildMetrics(NodeLoop& loop) {
                           .log_write_limit = node.scheduler.GetLogWriteLimit().value_or(0),
                           .unhealthy_counts = node.conditions.GetUnhealthyCounts(),
                           .cold_read_cap = node.read_load.GetLoad(loop.runtime.Now()).cap};
+  resources.stolen_cpu_ratio = node.stolen_cpu_ratio;
   resources.pacing = node.scheduler.GetStatistics(loop.runtime);
   resources.activity = co_await CollectNodeActivity(loop, /*includes_hot_spots=*/false);
   co_return Response{"200 OK", FormatMetrics(report, *loop.cluster.view(), resources)};

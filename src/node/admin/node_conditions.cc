@@ -137,6 +137,7 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   record.is_memory_low =
       record.max_copy_count > 0 &&
       CountPlacedCopies(*loop.cluster.view(), record.name) >= record.max_copy_count;
+  record.is_cpu_starved = node.is_cpu_starved;
   // The secret may have been rotated.
   record.secret_proof = ComputeSecretProof(loop.GetNodeCredentials().cluster_secret);
   // Version 0.4 drops these when it sets a flag.

@@ -18,6 +18,11 @@ constexpr double kMinReadCap = 500;
 constexpr int kFailedSampleScore = 3;
 constexpr int kOverloadScore = 9;
 constexpr int kMaxScore = 15;
+// Above this ratio of steal time, the p99 of a primary is several times that of the others.
+constexpr double kStarvedRatio = 0.25;
+// Each return of the primaries costs their caches, so the machine has to stay below it for long.
+constexpr double kRecoveredRatio = 0.15;
+constexpr Duration kStarvationRecoveryTime = 2min;
 
 // Fails if a copy does not store within kMaxLogWriteTime what it has appended now.
 Task<Status> CheckLogWrites(NodeLoop& loop) {
@@ -57,11 +62,38 @@ Task<Status> TakeSample(NodeLoop& loop) {
   co_return {};
 }
 
+class StarvationMonitor {
+ public:
+  explicit StarvationMonitor(NodeState& node)
+      : node_(node),
+        condition_(node.conditions.GetNodeScope(), "cpu_starved", Severity::kWarning) {}
+
+  void TakeSample(MonotonicTime now) {
+    const double ratio = node_.stolen_cpu_ratio;
+    if (ratio >= kRecoveredRatio) recovery_time_ = now + kStarvationRecoveryTime;
+    if (ratio >= kStarvedRatio) {
+      condition_.Raise(
+          fmt::format("the hypervisor withholds {:.0f}% of the CPU time, so the "
+                      "node's primaries move away",
+                      100 * ratio));
+    } else if (now >= recovery_time_) {
+      condition_.Clear();
+    }
+    node_.is_cpu_starved = condition_.is_raised();
+  }
+
+ private:
+  NodeState& node_;
+  Condition condition_;
+  MonotonicTime recovery_time_;
+};
+
 }  // namespace
 
 Task<> MonitorOverload(NodeLoop& control_loop) {
   Condition condition(control_loop.node.conditions.GetNodeScope(), "overloaded",
                       Severity::kWarning);
+  StarvationMonitor starvation(control_loop.node);
   int score = 0;
   while (true) {
     const Status status = co_await TakeSample(control_loop);
@@ -72,6 +104,7 @@ Task<> MonitorOverload(NodeLoop& control_loop) {
       condition.Raise(status.error().message + ", so the node gets no further primary");
     }
     control_loop.node.is_overloaded = condition.is_raised();
+    starvation.TakeSample(control_loop.runtime.Now());
   }
 }
 

@@ -63,6 +63,8 @@ struct NodeState {
   ConditionRegistry conditions;
   std::atomic<uint64_t> resident_bytes = 0;
   std::atomic<bool> is_disk_failed = false;
+  std::atomic<double> stolen_cpu_ratio = 0;  // Of the time that the machine has recently asked for.
+  std::atomic<bool> is_cpu_starved = false;
   std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
   std::atomic<bool> is_overloaded = false;
   std::atomic<bool> is_registered = false;  // In an etcd whose records it has accepted.

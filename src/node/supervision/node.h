@@ -43,6 +43,8 @@ class Node {
 
   // See NodeState::cpu_time_per_core. Thread-safe.
   void ReportCpuTime(Duration time_per_core) { state_.cpu_time_per_core = time_per_core; }
+  // See NodeState::stolen_cpu_ratio. Thread-safe.
+  void ReportStolenCpuRatio(double ratio) { state_.stolen_cpu_ratio = ratio; }
 
   // For conditions that the process detects outside the event loops. Thread-safe.
   ConditionScope GetConditionScope() { return state_.conditions.GetNodeScope(); }

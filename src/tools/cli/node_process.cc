@@ -35,6 +35,7 @@
 #include "tools/cli/quantities.h"
 #include "tools/cli/resource_limits.h"
 #include "tools/cli/settings_reloader.h"
+#include "tools/cli/steal_meter.h"
 
 namespace pinkv {
 namespace {
@@ -232,6 +233,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
     return std::make_unique<EtcdClient>(runtime, std::move(endpoints), etcd_timeouts,
                                         configuration.etcd_credentials);
   });
+  StealMeter steal_meter;
   const std::jthread memory_sampler = StartMemorySampler(
       [&] {
         const uint64_t limit_bytes = node.memory_limit_bytes();
@@ -245,6 +247,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
         node.ReportResidentMemory(bytes);
         const Duration cpu_time = Duration(1s) / CLOCKS_PER_SEC * std::clock();
         node.ReportCpuTime(cpu_time / static_cast<int64_t>(core_count));
+        node.ReportStolenCpuRatio(steal_meter.MeasureRatio(std::chrono::steady_clock::now()));
       });
   SettingsReloader reloader(flags, configuration, std::move(files), CreateSettingHandlers(node),
                             node.GetConditionScope());

@@ -34,6 +34,8 @@ class SimulatedNode {
   void set_resident_bytes(uint64_t resident_bytes) { resident_bytes_ = resident_bytes; }
   // Whether it is started again after an exit.
   void set_restarts(bool restarts) { restarts_ = restarts; }
+  // Requires a running node.
+  void ReportStolenCpuRatio(double ratio) { node_->ReportStolenCpuRatio(ratio); }
   // These take effect at its next start.
   void set_format_level(uint32_t format_level) { options_.format_level = format_level; }
   void set_memory_bytes(uint64_t memory_bytes) { options_.memory_bytes = memory_bytes; }

@@ -143,6 +143,22 @@ class Writers {
   std::deque<SpawnedTask<std::string>> tasks_;
 };
 
+TEST(LoadBalancingScenario, PrimariesLeaveAStarvedMachineUntilItHasLongRecovered) {
+  LoadedFleet scenario("starved machine");
+  SimulatedNode& node = scenario.FindNodeWithTwoPrimaries();
+  node.ReportStolenCpuRatio(0.2);
+  scenario.ExpectNoMoveFor(20s);
+  node.ReportStolenCpuRatio(0.4);
+  scenario.RunUnderLoad(20s);
+  EXPECT_THAT(scenario.ListPrimaries(node), testing::IsEmpty());
+  EXPECT_THAT(scenario.CountPrimaries(), testing::Each(testing::Le(2)));
+  node.ReportStolenCpuRatio(0);
+  scenario.ExpectNoMoveFor(100s);
+  scenario.RunUnderLoad(50s);
+  EXPECT_THAT(scenario.CountPrimaries(), testing::Each(testing::AnyOf(1, 2)));
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SlowDiskScenario, WritesResumeElsewhereWithinTwoSeconds) {
   for (const auto& [writer_count, think_time] :
        {std::pair(1, 200ms), std::pair(1, 1ms), std::pair(32, 5ms)}) {

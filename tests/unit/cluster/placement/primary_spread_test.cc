@@ -134,6 +134,24 @@ TEST_F(PrimarySpreadTest, OverloadedNodeShedsAPrimaryOnlyIfOthersCarryAsMuch) {
   }
 }
 
+TEST_F(PrimarySpreadTest, StarvedNodeLosesEveryPrimaryAndGetsNoneBack) {
+  CreateShards({"abc", "abd", "bac", "cad", "dab", "eab", "eab"});
+  GetNode("a").is_cpu_starved = true;
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
+  AdvanceTime(10s);
+  EXPECT_THAT(MovePrimaries(), ElementsAre("1>d"));
+  AdvanceTime(10min);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+}
+
+TEST_F(PrimarySpreadTest, StarvedNodeKeepsAPrimaryThatWouldOverloadItsTarget) {
+  CreateShards({"abc", "bac", "bac", "cab", "cab"});
+  GetNode("a").is_cpu_starved = true;
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  GetNode("b").is_cpu_starved = GetNode("c").is_cpu_starved = true;
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+}
+
 TEST_F(PrimarySpreadTest, NoiseInTheLoadsMovesNothing) {
   CreateShards({"abc", "edf", "cae", "bdf", "fab", "dce", "afe", "bdc"});
   std::mt19937 random(1);
