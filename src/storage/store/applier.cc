@@ -264,7 +264,9 @@ size_t Applier::ApplyRecords() {
   const bool is_large = current.batch.records.size() > kMaxSmallBatchBytes;
   const size_t known_digest_count = writer_.overlay().CountKeyRecords(current.batch.end.address);
   size_t cost = 0;
-  while (!current.unapplied_records.empty() && (!is_large || cost < kStepRecordCount)) {
+  // A record that stops the store also clears the overlay, which has the known digests.
+  while (!core_.failure && !current.unapplied_records.empty() &&
+         (!is_large || cost < kStepRecordCount)) {
     size_t window_size = 0;
     lookups_.clear();
     for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {

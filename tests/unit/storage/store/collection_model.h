@@ -16,13 +16,15 @@ namespace pinkv {
 class CollectionModel {
  public:
   static constexpr CollectionId kCollection{77};
+  // No field is due, because a node would remove it.
+  static constexpr UnixMillis kFirstDeadline = 4'000'000'000'000;
 
   // `type` is a hash, which gets field deadlines, or a type with opaque key spaces.
   CollectionModel(std::string name, ValueType type, uint64_t key_count = 200)
       : name_(std::move(name)),
         info_{.type = type, .collection = kCollection},
         key_count_(key_count) {
-    if (type == ValueType::kHash) info_.field_deadlines = {.earliest = 1};
+    if (type == ValueType::kHash) info_.field_deadlines = {.earliest = kFirstDeadline};
   }
 
   SlotId slot() const { return ComputeSlot(name_); }
@@ -121,7 +123,7 @@ class CollectionModel {
     std::optional<std::string> value;
     if (random_.DrawBool(0.7)) {
       value.emplace();
-      if (HasValues(space)) AppendFixed(*value, 1 + random_.DrawBelow(1000));
+      if (HasValues(space)) AppendFixed(*value, kFirstDeadline + random_.DrawBelow(1000));
     }
     const Entries& entries = content[std::to_underlying(space)];
     const auto old = entries.find(key);
