@@ -20,3 +20,18 @@ a node that was being replaced. Two seconds later that replica was promoted and 
 the client got it after the old copy had closed its port. After a crash the target is dead too. A renewed
 redirect now names the promoted copy itself. The client's retry then executes, because the copy drains
 the pipeline before it answers.
+
+## The renewal stalled multiplexing clients
+
+ioredis and GLIDE never pause on their one connection, so a renewed redirect held their replies until the draining gave up. Release 0.4 had no such stall.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter hold for these clients | GLIDE's timeout is 250 ms, and a hold below one retransmission timeout no longer covers a stalled pipeline |
+| No renewal for them | Their explicit pipelines could be reordered again |
+| Close the connection instead | That is this bug |
+| Let the redirects expire first | Chosen |
+
+`pinkv failover` now waits, for 7 s at most, while the successor has such a client and has redirected a request in the last 5.5 s. A failure or a stop does not wait.
+With a second failover 1.5 s after the first, the longest pause of writes fell from 0.97-1.06 s to 0.03-0.06 s, and the command took 4.1 s instead of 0.1 s (three runs for each client,
+on a busy machine). `RequestOrderTest.PlannedFailoverWaitsUntilTheRedirectsOfAMultiplexingClientExpire` tests it.

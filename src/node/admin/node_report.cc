@@ -66,6 +66,14 @@ void AddClientTimes(const ClientPort& port, CopyReport& report) {
   if (oldest != port.sessions.end()) {
     report.library_client_ms = (now - oldest->second->connect_time) / 1ms;
   }
+  report.may_renew_redirects =
+      now - port.router.last_redirect_time() < kExpiredRefusalRetention + 2 * kPipelineEndGap &&
+      std::ranges::any_of(
+          port.sessions,
+          [](const auto& entry) {
+            const std::string& library = entry.second->library_name;
+            return library.starts_with("ioredis") || library.starts_with("Glide");
+          });
 }
 
 Task<std::vector<CopyReport>> CollectCopyReports(NodeLoop& loop) {

@@ -61,6 +61,8 @@ struct CopyReport {
   // The age of the oldest connection of a client that has named its library; -1 if there is none.
   int64_t library_client_ms = -1;
   bool follows_primary = false;
+  // It has recently redirected a request, and has a client that multiplexes its connection.
+  bool may_renew_redirects = false;
   std::optional<VoterConfiguration> pending_configuration{};  // Only unless it serves.
   bool is_converting = false;  // It converts files of older formats, or waits for its turn.
   std::optional<ShardSaturation> saturation{};
@@ -102,8 +104,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyReport, shard, id, is_primar
                                                 has_caught_up_since_restart, epoch, detail, store,
                                                 followers, leases, request_count, reopened_ms,
                                                 library_client_ms, follows_primary,
-                                                pending_configuration, is_converting,
-                                                promised_epoch, saturation, has_primary_role)
+                                                may_renew_redirects, pending_configuration,
+                                                is_converting, promised_epoch, saturation,
+                                                has_primary_role)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, pid, started_at,
                                                 version, data_dir, revision, lease_bytes,
                                                 lease_cap_bytes, leases_revoked, connection_count,

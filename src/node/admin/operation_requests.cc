@@ -40,6 +40,22 @@ std::vector<Member> ListFailoverCandidates(const ClusterView& view, const ShardR
   return candidates;
 }
 
+// Returns whether the copy serves. A redirect that its promotion renews would hold the replies of a
+// multiplexed connection for a second, so it first waits for those to expire.
+Task<bool> WaitForSuccessor(NodeLoop& loop, NodeRecord node, Member member) {
+  constexpr Duration kMaxDelay = 7s;
+  constexpr Duration kPollInterval = 200ms;
+  const MonotonicTime deadline = loop.runtime.Now() + kMaxDelay;
+  while (true) {
+    const NodeReports reports =
+        co_await FetchNodeReports(loop.runtime, {node}, loop.GetNodeCredentials());
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr || !copy->is_serving) co_return false;
+    if (!copy->may_renew_redirects || loop.runtime.Now() >= deadline) co_return true;
+    co_await loop.runtime.Sleep(kPollInterval);
+  }
+}
+
 }  // namespace
 
 Status CheckNodeExists(const ClusterView& view, const std::string& name) {
@@ -206,12 +222,7 @@ Task<Result<OperationRecord>> RequestFailover(NodeLoop& loop, ShardId shard,
   if (target_node) CO_RETURN_IF_ERROR(CheckNodeExists(*view, *target_node));
   for (const Member& member : ListFailoverCandidates(*view, view->shards.at(shard).record)) {
     if (target_node && member.node != *target_node) continue;
-    const auto report = co_await FetchNodeReport(loop.runtime, view->nodes.at(member.node).record,
-                                                 loop.GetNodeCredentials());
-    const auto is_serving = [&](const CopyReport& copy) {
-      return copy.id == member.copy && copy.is_serving;
-    };
-    if (report && std::ranges::any_of(report->copies, is_serving)) {
+    if (co_await WaitForSuccessor(loop, view->nodes.at(member.node).record, member)) {
       co_return co_await StoreOperation(
           loop, {.type = OperationType::kFailover, .shard = shard, .target_node = member.node});
     }

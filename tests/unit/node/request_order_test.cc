@@ -207,6 +207,16 @@ TEST_F(RequestOrderTest, RecentlyRedirectedConnectionIsRedirectedOnceMoreAfterAP
   EXPECT_THAT(client.CallPipeline({"APPEND b first", "APPEND b second"}), ElementsAre("5", "11"));
 }
 
+TEST_F(RequestOrderTest, PlannedFailoverWaitsUntilTheRedirectsOfAMultiplexingClientExpire) {
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  ASSERT_EQ(client.Call("CLIENT SETINFO lib-name ioredis"), "OK");
+  ASSERT_THAT(client.Call("APPEND b first"), StartsWith("MOVED"));
+  MovePrimary(replica);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(client.Call("APPEND b second"), kClosed);
+}
+
 TEST_F(RequestOrderTest, PromotionClosesNoOtherConnection) {
   const Endpoint replica = GetReplica();
   TestClient unused_client = Connect(replica);
