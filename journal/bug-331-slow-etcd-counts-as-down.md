@@ -19,4 +19,7 @@ that request had. Answers in time count with their latency, so a latency that ri
 - Reads and transactions have separate samples. A slow disk delays only transactions, and must not lengthen the 300 ms in which a read finds a working member.
 - A late answer counts as its request's timeout, and not as its latency. One pause of 15 s would otherwise set the maximum for a minute.
 
+**Result.** With replies delayed by 0.3, 1.2 and 2.2 s, a failover took 0.6, 2.5 and 4.4 s: two swaps. Since a failover no longer waits for etcd, it takes 0.1 s in each case
+(one run each, on a busy machine).
+
 **Tests.** `EtcdFaultsTest.TimeoutsGrowUntilASlowEtcdAnswersInTimeAndShrinkAfterwards` and `SlowTransactionsRaiseOnlyTheirOwnTimeout`.

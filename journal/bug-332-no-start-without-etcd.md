@@ -36,4 +36,10 @@ Operations are still left out, so a copy may discard the staged files of a migra
 A node waits 1 s for its registration. It does not try to tell a slow etcd from a dead one: a registration is about ten requests in sequence,
 and starting early costs only the survey.
 
+**Limit.** A full sync creates a new copy, and registering that is a change of the members. So an empty disk, or one that is older than the primary's
+log, waits for etcd.
+
 **Tests.** `outage_test.cc`, and `test_outages.py` on real processes.
+
+Three runs of 110 s on real processes stopped one, two or all four nodes at random, with SIGTERM or SIGKILL, while etcd came and went and one node returned with old
+disks. They had 50 starts without etcd, and no counter lost an increment. Shards paused for up to 55 s, until etcd returned, because restarted copies alone cannot elect without it.

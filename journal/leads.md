@@ -54,7 +54,7 @@ which concern later code. "By reading" means that nothing was run. A number is a
 | `migrate` fails with thousands of separate slots | Bugs 220 and 244 |
 | A huge transaction, or several very large values, cause a failover | A tester (model) did not reproduce it in 42 rounds on disk. One run on tmpfs had three elections, which were not examined. Bugs 76 to 78 are related. |
 | Three simulator seeds once failed, and two voters once needed 15 s to elect | The seeds [did not fail on twelve commits](simulator.md). The election was not examined. |
-| A replica that defers its log is slow to take over; a sync waits long for a dead source | The first is refuted in one run: with 35 MB deferred on the replaced replica, the other one took over from a killed primary, and writes paused for 0.08 s. The second was [bug 324](bug-324-sync-waits-for-a-dead-source.md). |
+| A replica that defers its log is slow to take over; a sync waits long for a dead source | The first is refuted in one run: with 35 MB deferred on the replaced replica, the other one took over from a killed primary, and writes paused for 0.08 s. The second was [bug 324](bug-324-sync-waits-for-a-dead-source.md); such a sync now waited 3 s. |
 | A move waits for a dead node until `repair-delay` | Only a copy's move to a node that dies, as designed: a drain ended after 57 s with a delay of 40 s, and `status` named the node and the remedies meanwhile. A migration of 10 s took 11 s with a target's replica killed, 16 s with it paused, 17 s with the exporter killed, and 46 s with it paused. One run each, with a delay of 10 min. |
 | A copy that breaks an invariant on each opening reopens for ever | True; bug 1 was one trigger. The shard then kept two voters for good. Fixed: after nine failures a demoted copy is closed as damaged and synced again, once per process. A voter is not, because a bug may stop all three (`CopyThatBreaksAnInvariantAtEachOpeningIsRebuiltOnceDemoted`). |
 | A link that drops only large packets is never repaired | True, and fixed. With packets above 1,400 bytes dropped on one node's link, a replica stayed a learner, and a primary took no write of 4 KB while `status` was healthy, for the 45 s of the run. Probes now exchange 10 KiB. With a `repair-delay` of 10 s, both nodes were replaced within 28 s. So such a primary still keeps its role until it is lost. The first attempt failed every probe, because a node was not permitted to send PING. |

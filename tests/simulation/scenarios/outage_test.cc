@@ -83,17 +83,13 @@ class OutageScenario : public Scenario {
   SimulatedNode* second = nullptr;
 };
 
-TEST(OutageScenario, DISABLED_ReplicasRestartInTurnWithoutEtcd) {
-  for (const FaultKind kind :
-       {FaultKind::kCrash, FaultKind::kShutdown, FaultKind::kRolledBackDisk}) {
+TEST(OutageScenario, ReplicasRestartInTurnWithoutEtcd) {
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kShutdown}) {
     OutageScenario scenario(fmt::format("restarts without etcd, {}", GetName(kind)));
-    scenario.faults().SaveSnapshot(*scenario.first);
     scenario.StartLoad();
     scenario.metadata().SetAvailable(false);
     for (SimulatedNode* node : {scenario.first, scenario.second}) {
-      const bool is_rollback = kind == FaultKind::kRolledBackDisk;
-      scenario.InjectFault(is_rollback && node != scenario.first ? FaultKind::kCrash : kind, *node,
-                           1s);
+      scenario.InjectFault(kind, *node, 1s);
       scenario.RunFor(10s);
       scenario.WaitUntilCaughtUp(*node);
       EXPECT_THAT(scenario.CallCopy(*node, kShard, {"CLUSTER", "SLOTS"}), HasSubstr("16383"));
@@ -105,7 +101,7 @@ TEST(OutageScenario, DISABLED_ReplicasRestartInTurnWithoutEtcd) {
   }
 }
 
-TEST(OutageScenario, DISABLED_NodeThatStoppedBeforeEtcdStartsWithoutIt) {
+TEST(OutageScenario, NodeThatStoppedBeforeEtcdStartsWithoutIt) {
   OutageScenario scenario("stop before etcd");
   scenario.StopInOrder({scenario.first});
   ASSERT_NE(scenario.GetView().nodes.at(scenario.first->name()).record.stop_id, 0);
@@ -117,8 +113,33 @@ TEST(OutageScenario, DISABLED_NodeThatStoppedBeforeEtcdStartsWithoutIt) {
 
   scenario.metadata().SetAvailable(true);
   scenario.second->Start();
+  scenario.WaitUntil(
+      "the node has registered",
+      [&] { return scenario.GetView().nodes.at(scenario.first->name()).record.stop_id == 0; }, 10s);
   scenario.WaitUntilSettled();
-  EXPECT_EQ(scenario.GetView().nodes.at(scenario.first->name()).record.stop_id, 0);
+}
+
+// A full sync creates a new copy, which must register in etcd.
+TEST(OutageScenario, OldDiskCatchesUpWithoutEtcdWhileTheLogContinuesIt) {
+  for (const bool is_log_released : {false, true}) {
+    OutageScenario scenario(fmt::format("old disk without etcd, log released {}", is_log_released));
+    scenario.faults().SaveSnapshot(*scenario.first);
+    ASSERT_TRUE(scenario.TryWrite("new"));
+    if (is_log_released) {
+      scenario.StartLoad();
+      scenario.RunFor(5s);
+    }
+    scenario.metadata().SetAvailable(false);
+    scenario.InjectFault(FaultKind::kRolledBackDisk, *scenario.first, 1s);
+    scenario.RunFor(20s);
+    const ServedCopy* copy = scenario.first->FindCopy(kShard);
+    EXPECT_EQ(copy != nullptr && copy->replicator.role() == ServingRole::kReplica,
+              !is_log_released);
+    EXPECT_EQ(scenario.WaitForValue(1s), "new");
+    scenario.metadata().SetAvailable(true);
+    if (!is_log_released) scenario.StartLoad();
+    scenario.HealAndCheckConvergence();
+  }
 }
 
 TEST(OutageScenario, NodeWithoutEtcdTakesTheNewerRecordsOfOtherNodes) {
