@@ -84,8 +84,41 @@ first, because a loss needs a fourth election. The model now asserts that no two
 from different elections. A late reservation below a rival's had no counterexample, and the code
 refuses it anyway.
 
+No search of the final rules found a violation. They used hash compaction, and one write unless noted.
+
+| Copies (voters) | Elections after the first | Restarts | Disk faults | Changes | Late swaps | etcd rollback | States |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 (3) | 1 | 1 | 1 | 0 | 0 | No | 13,608,624 |
+| 3 (3) | 1 | 0 | 1 | 1 | 1 | No | 25,253,938 |
+| 3 (3) | 2 | 1 | 0 | 0 | 0 | No | 34,686,393 |
+| 3 (3) | 2 | 0 | 0 | 1 | 1 | No | 11,258,147 |
+| 3 (3), two candidates, one failing copy | 2 | 0 | 1 | 0 | 0 | No | 13,149,199 |
+| 3 (3) | 2 | 0 | 0 | 0 | 0 | Yes | 4,145,836 |
+| 3 (3) | 1 | 1 | 0 | 1 | 0 | Yes | 21,542,661 |
+| 3 (2) | 1 | 1 | 0 | 1 | 0 | Yes | 17,892,564 |
+| 3 (3), both rollbacks | 1 | 0 | 1 | 0 | 1 | Yes | 8,674,241 |
+| 4 (4) | 1 | 0 | 1 | 0 | 1 | No | 39,014,420 |
+| 4 (4) | 1 | 1 | 0 | 0 | 1 | Yes | 72,811,359 |
+| 4 (4) | 2 | 0 | 0 | 0 | 0 | No | 16,428,563 |
+| 4 (4) | 1 | 0 | 0 | 1 | 1 | No | 5,282,532 |
+| 4 (3), one candidate, no write | 1 | 0 | 0 | 2 | 0 | No | 6,498,415 |
+| 4 (3), the learner as candidate, two failing copies | 1 | 2 | 0 | 0 | 0 | No | 4,716,654 |
+| 4 (3), succession, one candidate | 1 | 0 | 1 | 1 | 0 | No | 6,317,898 |
+| 4 (3), succession | 1 | 0 | 1 | 0 | 0 | Yes | 3,478,612 |
+
+A rolled-back disk together with a rolled-back etcd still loses a write once a change of the voters
+is added: the deposed primary's late swap leaves two voters, of which the restarted one asks only
+that primary. The guarantees already exclude that pair of faults.
+
+The first model of successions lost a write too. Its successor had acknowledged a record before its
+node closed the previous copy, which the code cannot do. It now starts afterwards.
+
+Stopped without a violation: three copies with two elections and a disk fault on any copy (74 million
+states), four voters with both rollbacks (31 million), and the parameters of
+`STREAM_TO_LEARNER_EARLY` (32 million).
+
 Not covered: liveness, the lease and `recover-shard`, a promise that is kept through an orderly stop,
-and four copies with a disk fault and a change of the voters at once.
+and four copies with a disk fault and a change of the voters at once, other than in a succession.
 
 ## Telling the clients
 
@@ -105,3 +138,27 @@ The announcement also lists the connected replicas, because the dead primary sta
 | `recover-shard` waited for ever | Its survivor could not restore its promise, and so never adopted the announced epoch |
 | An outdated voter that replaced itself during an election blocked it | Its successor asked the dead primary. It now inherits the promise in memory. |
 | Five times as many failed elections after a restart of all nodes (66 against 14 in 20 restarts) | All copies became ready at the same instant, and one reserved again before the winner had etcd's reply. A copy now waits 150 ms after it sees a reservation, which left none. |
+
+The first 2,300 or so seeds with a long failure of etcd found no wrong answer, but four shards that
+never resumed after one empty disk:
+
+| Cause | Fix |
+| --- | --- |
+| A closed copy's newest membership was the unpublished epoch record, which counted as a pending change, so its successor could not count for quorums | A record that changes only the primary does not prevent that |
+| A primary whose other voters were all gone could not activate its epoch, and so could not promote their successors | It activates with the same voters |
+| An outdated voter replaced itself after 6 s, although its primary had had no etcd to demote it. The empty disk then looked like the second one. | Those 6 s run only while etcd answers |
+
+A fifth was a new shard with two members, which needs `recover-shard` after a lost disk as before.
+Seven more were errors of the new seeds: four checks read the voters from the rolled-back etcd, and
+three did not wait for the documented time after a long pause of most clocks.
+
+## Results
+
+| Case | Before | Now |
+| --- | --- | --- |
+| Write outage after the primary's process ends, with etcd's replies delayed by 0.3, 1.2 and 2.2 s (three real nodes on a busy machine, one run) | Twice the delay, and no end above 2 s | 0.1 s each |
+| Power loss of a zone of 180 simulated nodes, until every node knows every new primary (`simulated_scale`, three seeds) | Not measured | 628 ms |
+| The same while etcd is down | No end | 667 ms |
+
+`test_client_outages.py` kills etcd and a primary under ioredis, node-redis, GLIDE and redis-py with
+their default settings. Each resumes, and a new client starts from a seed without a copy of the shard.

@@ -19,6 +19,7 @@ The stored promise would never be the larger of the two.
 It would matter only if etcd itself lost reservations. For that case a copy also adopts the last
 epoch in its log, and a candidate aborts if a sealed log already contains its epoch. The
 [logged membership](logged-membership.md#volatile-promises) adds the rules that make that sufficient.
+Since the voters [elect without etcd](failover-without-etcd.md), a restarted copy also asks them.
 
 ## A read is not enough
 

@@ -52,6 +52,9 @@
 #ifndef FAILING_COPIES
 #define FAILING_COPIES 15  /* The set of copies that may restart or lose their disk. */
 #endif
+#ifndef STARTS_WITHOUT_ETCD
+#define STARTS_WITHOUT_ETCD 1  /* 0 makes every restarted copy read etcd, even with ETCD_OUTAGES. */
+#endif
 #ifndef ETCD_OUTAGES
 #define ETCD_OUTAGES 0  /* 1 adds unreserved elections, and promises restored from other copies. */
 #endif
@@ -172,7 +175,7 @@ byte wiped_copies;
 byte damaged_copies;  /* Rolled back and not caught up, or wiped and not removed. */
 byte writes = WRITES, restarts = RESTARTS, disk_faults = DISK_FAULTS;
 byte voter_changes = VOTER_CHANGES, unknown_swaps = UNKNOWN_SWAPS;
-bool is_initialized, is_etcd_rolled_back;
+bool is_initialized, is_etcd_rolled_back, has_successor_started;
 hidden byte cursor, entry_index, entry_election;
 hidden int entries;
 hidden Configuration no_configuration;
@@ -248,7 +251,9 @@ hidden Record no_record;
     IS_PAIR_SEALED(members, 2) && IS_PAIR_SEALED(members, 3))
 #endif
 
-#define IS_RUNNING(index) (index < COPIES && !HAS(wiped_copies, index))
+/* A successor starts after its node has closed the previous copy, and then restores its promise. */
+#define AWAITS_START(index) (ETCD_OUTAGES && SUCCESSIONS && index == 3 && !has_successor_started)
+#define IS_RUNNING(index) (index < COPIES && !HAS(wiped_copies, index) && !AWAITS_START(index))
 #define IS_PARTICIPATING(index) (IS_RUNNING(index) && !copies[index].is_restoring)
 #define IS_CANDIDATE (self.election != 0 && !self.is_primary)
 #define IS_BASE_CURRENT (etcd.last_election == self.election && etcd.epoch == self.base.epoch && \
@@ -461,7 +466,8 @@ inline log_membership() {
 #ifdef WEAKEN_SUCCEED_WITHOUT_READING
 #define IS_OBSOLETE true
 #else
-#define IS_OBSOLETE (!IS_EVIDENCE(etcd) && !IS_PENDING(etcd))
+#define IS_OBSOLETE (!IS_EVIDENCE(etcd) && (!IS_PENDING(etcd) || (ETCD_OUTAGES && \
+    COUNT_COPIES(etcd.members.voters) >= 3 && !CHANGES_VOTERS(etcd))))
 #endif
 
 /* CheckVotersAreCurrent. */
@@ -566,11 +572,16 @@ inline load_past_record(index) {
 #define HAS_ASKED_FOR_LATER_RECORDS(members) \
     ((self.replies & members.primary) != 0 || IS_QUORUM(members, self.replies))
 #endif
+#ifdef WEAKEN_SUCCEED_WITHOUT_ASKING
+#define COPIES_ON_NODE BIT(_pid)
+#else
+#define COPIES_ON_NODE (BIT(_pid) | (SUCCESSIONS && _pid == 3 -> wiped_copies : 0))
+#endif
 #ifdef WEAKEN_RESTORE_VOTER_FROM_ETCD
 #define IS_RESTORED_WITH_ETCD(members) HAS_ASKED_FOR_LATER_RECORDS(members)
 #else
 #define IS_RESTORED_WITH_ETCD(members) \
-    (HAS(members.voters, _pid) && COUNT_COPIES(members.voters) >= 3 -> \
+    ((members.voters & COPIES_ON_NODE) != 0 && COUNT_COPIES(members.voters) >= 3 -> \
      HAVE_ALL_REPLIED(members, members.voters) : HAS_ASKED_FOR_LATER_RECORDS(members))
 #endif
 #define IS_RESTORED(members) \
@@ -610,7 +621,8 @@ inline finish_restoring() {
 
 /* Ends a restart. The copy reads etcd, or starts from a saved record. */
 inline begin_restoring() {
-  select (choice : 0 .. past_record_count);
+  choice = (STARTS_WITHOUT_ETCD -> 0 : past_record_count);
+  select (choice : choice .. past_record_count);
   self.is_restoring = true;
   d_step {
     if
@@ -789,17 +801,6 @@ active [COPIES] proctype run_copy() {
   PEER_STEPS(3)
 #endif
 
-  /* Reserve. A late reservation is one whose candidate takes no further step. */
-  :: d_step { MAY_STAND && (HAS(etcd.members.voters, _pid) || MAY_STAND_AS_LEARNER) ->
-      end_election(self);
-      assign_record(self.base, etcd);
-      self.base.reserved_epoch = 0; self.base.last_election = 0;
-      election_count++; self.election = election_count;
-      epochs[self.election] = MAX(etcd.reserved_epoch, self.promise) + 1;
-      etcd.reserved_epoch = epochs[self.election]; etcd.last_election = self.election;
-      etcd.elections = etcd.elections | BIT(self.election);
-      assign_configuration(late_swap, no_configuration) }
-
 #if ETCD_OUTAGES
   /* Stand without a reservation. The poll may have shown a higher promise. */
   :: atomic { MAY_STAND ->
@@ -839,8 +840,21 @@ active [COPIES] proctype run_copy() {
               self.next.voters == 0 && self.membership_entry == EPOCH_RECORD(self.election) ->
       choose_next(etcd.members.voters); d_step { log_membership() } }
 
+  :: atomic { AWAITS_START(_pid) && closed_log != 0 ->
+      has_successor_started = true; self.promise = etcd.reserved_epoch; begin_restoring() }
   :: d_step { self.is_restoring && IS_RESTORED(self.base.members) -> finish_restoring() }
 #endif
+
+  /* Reserve. If the outcome is unknown, the candidate takes no further step. */
+  :: d_step { MAY_STAND && (HAS(etcd.members.voters, _pid) || MAY_STAND_AS_LEARNER) ->
+      end_election(self);
+      assign_record(self.base, etcd);
+      self.base.reserved_epoch = 0; self.base.last_election = 0;
+      election_count++; self.election = election_count;
+      epochs[self.election] = MAX(etcd.reserved_epoch, self.promise) + 1;
+      etcd.reserved_epoch = epochs[self.election]; etcd.last_election = self.election;
+      etcd.elections = etcd.elections | BIT(self.election);
+      assign_configuration(late_swap, no_configuration) }
 
   /* Recover the highest log entry by entry, then append the epoch record. It has the members that
      the activation will have if every sealed voter stores it. */
@@ -913,13 +927,8 @@ active [COPIES] proctype run_copy() {
       change_voters(etcd.members.voters) }
 
   /* Take the place of a closed copy, and learn that another copy has. */
-  :: d_step { SUCCESSIONS && _pid == 3 && closed_log != 0 && etcd.predecessor == 0 ->
-#if ETCD_OUTAGES && !defined(WEAKEN_SUCCEED_WITHOUT_ASKING)
-      for (cursor : 0 .. 2) {
-        entries = (HAS(etcd.members.voters, cursor) -> copies[cursor].promise : 0);
-        raise_promise(self, entries)
-      }
-#endif
+  :: d_step { SUCCESSIONS && _pid == 3 && closed_log != 0 && etcd.predecessor == 0 &&
+              IS_PARTICIPATING(_pid) ->
       find_newest_membership(closed_log);
       etcd.predecessor = (IS_OBSOLETE -> wiped_copies & 7 : 0) }
   :: d_step { IS_BASE_CURRENT && self.base.predecessor != etcd.predecessor ->

@@ -52,6 +52,29 @@ bool AreAllPrimariesKnown(SimulatedCluster& cluster) {
   });
 }
 
+// Cuts the power of etcd and of `zone`, and runs until every other node has heard of a successor
+// for each of that zone's primaries.
+void FailOverWithoutEtcd(SimulatedCluster& cluster, std::string_view zone) {
+  const auto count_announcements = [&] {
+    const Simulation::ProbeCounts& counts = cluster.simulation().probe_counts();
+    return counts.contains("node.primary_announced") ? counts.at("node.primary_announced") : 0;
+  };
+  cluster.metadata().SetAvailable(false);
+  for (SimulatedNode& node : cluster.nodes()) {
+    if (node.options().zone == zone) node.LosePower();
+  }
+  const uint64_t failover_count = std::ranges::count_if(
+      cluster.GetView().shards,
+      [&](const auto& entry) { return !cluster.GetPrimaryNode(entry.first).is_running(); });
+  PINKV_CHECK(failover_count > 0, "zone {} has no primary", zone);
+  const uint64_t expected_count =
+      count_announcements() +
+      failover_count * std::ranges::count_if(cluster.nodes(), &SimulatedNode::is_running);
+  cluster.WaitUntil(
+      "the successors are announced", [&] { return count_announcements() >= expected_count; },
+      kZoneFailoverTarget);
+}
+
 void MeasureCluster(uint32_t node_count, uint64_t seed) {
   SimulatedCluster cluster(
       {.seed = seed, .node_count = node_count, .shard_count = node_count * 4 / 3, .zone_count = 3});
@@ -75,6 +98,7 @@ void MeasureCluster(uint32_t node_count, uint64_t seed) {
     for (SimulatedNode& node : cluster.nodes()) node.Start();
     cluster.WaitUntilSettled();
   });
+  MeasurePhase(cluster, "zone loss without etcd", [&] { FailOverWithoutEtcd(cluster, "z1"); });
 }
 
 }  // namespace

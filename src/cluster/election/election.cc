@@ -165,11 +165,18 @@ Task<Result<PollReply>> PollMember(CopyContext& context, const Member& member, D
       member.GetPeerAddress(), PeerService::kMembership, MembershipRequest(PollRequest{}), timeout);
 }
 
+// etcd may not have the primary that this copy follows yet.
+ShardRecord GetRecordWithCurrentPrimary(const RoleManager& role_manager) {
+  ShardRecord record = role_manager.metadata().record();
+  if (const Replica* replica = role_manager.replica()) record.primary = replica->primary().copy;
+  return record;
+}
+
 }  // namespace
 
 Task<Status> PrepareTakeover(RoleManager& role_manager, TaskScope& scope) {
   CopyContext& context = role_manager.context();
-  const ShardRecord& record = role_manager.metadata().record();
+  const ShardRecord record = GetRecordWithCurrentPrimary(role_manager);
   std::optional<PeerAddress> primary;
   for (const Member& member : record.members) {
     if (member.copy == record.primary) {
@@ -220,7 +227,7 @@ Task<bool> CanElectWithoutPrimary(CopyContext& context, ShardRecord record,
 
 Task<Result<ElectionKind>> SelectTakeoverKind(RoleManager& role_manager, Duration timeout) {
   CopyContext& context = role_manager.context();
-  const ShardRecord record = role_manager.metadata().record();
+  const ShardRecord record = GetRecordWithCurrentPrimary(role_manager);
   const Member* primary = record.FindMember(record.primary);
   if (primary == nullptr) co_return ElectionKind::kTakeover;
   const auto reply = co_await PollMember(context, *primary, timeout);

@@ -95,11 +95,11 @@ std::optional<ShardRecord> MembershipManager::PlanActivation() const {
   const ShardRecord& record = metadata_.record();
   std::set<CopyId> holders = primary_.ListReplicasWithEpochRecord();
   std::erase_if(holders, [&](CopyId copy) { return IsLearnerCandidate(record, copy); });
-  if (holders.empty() || !CheckQuorum(record, primary_.ListConnectedCopies())) return {};
+  if (!CheckQuorum(record, primary_.ListConnectedCopies())) return {};
   ShardRecord next =
       MakeActivatedRecord(record, primary_.epoch(), context_.self.copy, sealed_, holders);
   const ClusterView& view = *context_.cluster.view();
-  if (ReducesVotersToOneHost(view, metadata_.placement(), record, next)) {
+  if (holders.empty() || ReducesVotersToOneHost(view, metadata_.placement(), record, next)) {
     next.members = record.members;
   }
   next.witness = ChooseWitness(record, next, /*health=*/{});

@@ -41,6 +41,25 @@ Duration AddJitter(Runtime& runtime, Duration delay) {
   return delay + Duration(runtime.GetRandom() % (2 * delay.count()));
 }
 
+// A voter that replaces itself counts as a lost disk. So it first leaves its primary the time to
+// demote it, which runs only while etcd answers.
+Task<> MarkAsOutdated(RoleManager& role_manager, std::optional<MonotonicTime>& outdated_time) {
+  constexpr int kMinReadCount = 4;  // As many round trips as an activation and a demotion.
+  Runtime& runtime = role_manager.context().runtime;
+  ShardMetadata& metadata = role_manager.metadata();
+  MonotonicTime deadline;
+  for (int read_count = 0; read_count < kMinReadCount || runtime.Now() < deadline; ++read_count) {
+    const Member* self = metadata.record().FindMember(role_manager.context().self.copy);
+    if (self == nullptr || !self->is_voter) break;
+    if (!co_await metadata.Refresh()) {
+      read_count = 0;
+      deadline = runtime.Now() + 2 * kDemotionLag;
+    }
+    if (runtime.Now() < deadline) co_await runtime.Sleep(kCaughtUpLag);
+  }
+  outdated_time = runtime.Now();
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context) {
@@ -311,15 +330,17 @@ void Replicator::StartParticipating(Epoch promise) {
 }
 
 Task<> Replicator::DetectFailures() {
+  TaskScope outdated_scope(context_.runtime);
   Epoch known_reserved_epoch = role_manager_->metadata().record().reserved_epoch;
   while (true) {
     co_await role_changed().Wait(GetNextCheckTime());
     // Heartbeats that arrived during a pause of this process are read first.
     co_await context_.runtime.WaitForEndOfTurn();
     if (!role_manager_->is_outdated() || !role_manager_->is_refusing_log()) {
+      outdated_scope.CancelAll();
       outdated_time_.reset();
-    } else if (!outdated_time_) {
-      outdated_time_ = context_.runtime.Now();
+    } else if (!outdated_time_ && outdated_scope.empty()) {
+      outdated_scope.Spawn(MarkAsOutdated(*role_manager_, outdated_time_));
     }
     role_manager_->RaisePromise(GetFenceEpoch(role_manager_->metadata().record()));
     role_manager_->SampleLogProgress();

@@ -66,12 +66,15 @@ Status CheckSealRule(const ShardRecord& record, const SealedMembers& sealed) {
     return reply != sealed.end() &&
            (reply->second || sealed.contains(other.copy) || IsSuperseded(record, other));
   };
+  // An outdated copy has no write of its own, and two lost disks are outside the assumptions.
+  const auto is_gone = [&](const Member& member) {
+    return &member != primary && IsSuperseded(record, member);
+  };
   const auto check_pairs = [&](const Member& possible_primary) -> Status {
     for (const Member& voter : record.members) {
       if (!voter.is_voter || voter.copy == possible_primary.copy ||
           covers_pair(possible_primary, voter) || covers_pair(voter, possible_primary) ||
-          (&possible_primary != primary && IsSuperseded(record, possible_primary) &&
-           IsSuperseded(record, voter))) {
+          (is_gone(possible_primary) && is_gone(voter))) {
         continue;
       }
       return MakeError(ErrorCode::kUnavailable,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "cluster/membership/unreserved_election.h"
 #include "storage/store/copy_directory.h"
 
 namespace pinkv {
@@ -38,6 +39,15 @@ Task<Result<std::vector<LoggedMembership>>> ReadMemberships(CopyContext& context
   co_return memberships;
 }
 
+// As the record of an epoch that etcd does not have yet. Every seal covers that, as long as
+// its primary has a disk.
+bool ChangesOnlyPrimary(const ShardRecord& record, const LoggedMembership& membership) {
+  const Member* primary = record.FindMember(membership.primary);
+  return primary != nullptr && !IsSuperseded(record, *primary) &&
+         AllowsUnreservedElections(record) && CheckVotersAreCurrent(record, membership) &&
+         !FindRollbackEvidence(record, membership);
+}
+
 }  // namespace
 
 Task<> SucceedClosedCopies(CopyContext& context, ShardMetadata& metadata) {
@@ -59,7 +69,7 @@ Task<> SucceedClosedCopies(CopyContext& context, ShardMetadata& metadata) {
     if (!co_await metadata.Refresh() || list_predecessors() != predecessors) continue;
     auto [record, revision] = metadata.versioned_record();
     if (!std::ranges::all_of(*memberships, [&](const LoggedMembership& membership) {
-          return IsObsolete(record, membership);
+          return IsObsolete(record, membership) || ChangesOnlyPrimary(record, membership);
         })) {
       co_await context.runtime.Sleep(kReadRetryDelay);
       continue;

@@ -108,6 +108,11 @@ void AddEtcdFailure(SeededRandom& random, SeedPlan& plan) {
   plan.options.traffic.think_time = plan.duration / 200;
   plan.options.runs_backups = plan.options.runs_archive = false;
   plan.operations.mean_interval = plan.duration / 10;
+  if (plan.etcd_failure != EtcdFailure::kRollback) return;
+  // The checks of zones, hosts and deletions take the shards and their voters from etcd.
+  plan.options.cluster.zone_count = plan.options.cluster.host_count = 0;
+  std::ranges::replace(plan.operations.actions, OperatorAction::kRemoveShard,
+                       OperatorAction::kReplaceNode);
 }
 
 }  // namespace

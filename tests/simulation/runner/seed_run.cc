@@ -7,6 +7,8 @@
 namespace pinkv {
 namespace {
 
+constexpr Duration kMaxUsualFaultDuration = 6s;
+
 class SeedRun {
  public:
   explicit SeedRun(SeedPlan plan)
@@ -22,7 +24,14 @@ class SeedRun {
     operator_scope.Spawn(RunOperator(cluster_.traffic(), plan_.operations, cluster_.clients()));
     cluster_.simulation().RunFor(plan_.duration);
     operator_scope.CancelAll();
-    if (plan_.etcd_failure != EtcdFailure::kRollback) cluster_.HealAndCheckConvergence();
+    if (plan_.etcd_failure == EtcdFailure::kRollback) return FinishReport();
+    if (plan_.etcd_failure != EtcdFailure::kNone &&
+        plan_.max_fault_duration > kMaxUsualFaultDuration) {
+      // After a pause of most clocks, a shard's time is unconfirmed for as long as that pause.
+      cluster_.faults().HealPermanently();
+      cluster_.simulation().RunFor(plan_.max_fault_duration);
+    }
+    cluster_.HealAndCheckConvergence();
     return FinishReport();
   }
 
@@ -118,8 +127,22 @@ class SeedRun {
     }
   }
 
+  // Without etcd, a new shard stays like that for long. A lost disk then needs `recover-shard`.
+  bool HasShardWithTwoMembers() {
+    return std::ranges::any_of(cluster_.GetView().shards, [](const auto& entry) {
+      const ShardRecord& shard = entry.second.record;
+      return shard.witness == CopyId{} &&
+             std::cmp_less(std::ranges::count_if(shard.members, &Member::is_voter),
+                           kCopiesPerShard);
+    });
+  }
+
   bool InjectFault(SimulatedNode& node) {
     const FaultKind kind = random_.DrawElement(plan_.fault_kinds);
+    if (kind == FaultKind::kEmptyDisk && plan_.etcd_failure != EtcdFailure::kNone &&
+        HasShardWithTwoMembers()) {
+      return false;
+    }
     const Duration max_duration = plan_.max_fault_duration / random_.DrawOneOf({1, 1, 5, 50});
     if (!cluster_.faults().Inject(kind, node, random_.DrawDuration(0s, max_duration))) return false;
     ++report_.totals[fmt::format("faults: {}", GetName(kind))];

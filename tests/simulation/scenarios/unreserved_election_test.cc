@@ -280,6 +280,39 @@ TEST(UnreservedElectionScenario, PrimarySupersedesThePromiseOfAFailedCandidate) 
   scenario.HealAndCheckConvergence();
 }
 
+// The outdated copy's newest membership is that of the epoch which etcd does not have.
+TEST(UnreservedElectionScenario, OutdatedVoterOfAnUnpublishedEpochStillCountsForAQuorum) {
+  ClusterOptions options{.node_count = 3, .shard_count = 1};
+  options.node.lease_cap_bytes = 64 * kKiB;
+  Scenario scenario("succession in an unpublished epoch", options);
+  SimulatedNode& outdated = scenario.GetPrimaryNode(kShard);
+  scenario.metadata().SetAvailable(false);
+  scenario.InjectFault(FaultKind::kPause, outdated, 2s);
+  SimulatedNode* primary = nullptr;
+  scenario.RunUntilProbe("failover.serving", [&](SimulatedNode& node) { primary = &node; });
+  scenario.RunFor(4s);
+  scenario.InjectFault(FaultKind::kCrash, outdated, 8s);
+  for (int index = 0; index < 20; ++index) {
+    scenario.RunFor(300ms);
+    scenario.CallCopy(*primary, kShard, {"SET", "key", std::string(60 * kKiB, 'x')});
+  }
+  scenario.RunFor(15s);
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node != primary && &node != &outdated)
+      scenario.InjectFault(FaultKind::kEmptyDisk, node, 0s);
+  }
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_outdated"), 0);
+  // The primary learns last that etcd is back, when it has no other voter left.
+  scenario.metadata().SetReachable(primary->machine(), false);
+  scenario.metadata().SetAvailable(true);
+  scenario.WaitUntil("the successor counts",
+                     [&] { return scenario.GetProbeCount("membership.succeeded") == 1; });
+  scenario.metadata().SetReachable(primary->machine(), true);
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), std::to_string(60 * kKiB));
+}
+
 TEST(UnreservedElectionScenario, SuccessorThatAloneLacksEtcdHandsOver) {
   OutageScenario scenario("successor without etcd");
   scenario.InjectFault(FaultKind::kPowerLoss, *scenario.first_primary, 1h);
@@ -289,10 +322,30 @@ TEST(UnreservedElectionScenario, SuccessorThatAloneLacksEtcdHandsOver) {
     scenario.metadata().SetReachable(node.machine(), false);
   });
   EXPECT_EQ(&scenario.WaitForSuccessor(*scenario.first_primary), successor);
+  scenario.StartLoad();
   scenario.WaitUntil(
       "etcd names the other voter",
       [&] { return &scenario.GetPrimaryNode(kShard) == &scenario.GetOtherReplica(*successor); },
       1min);
+  scenario.RunFor(1s);
+  EXPECT_EQ(scenario.GetProbeCount("handover.refused"), 0);
+}
+
+TEST(UnreservedElectionScenario, NodesRestartInTurnAndHandOverEachTime) {
+  OutageScenario scenario("rolling restart without etcd");
+  scenario.StartLoad();
+  scenario.InjectFault(FaultKind::kEtcdOutage, *scenario.first_primary, 1h);
+  for (int count = 0; count < 4; ++count) {
+    SimulatedNode& primary = *scenario.FindPrimary();
+    scenario.InjectFault(FaultKind::kShutdown, primary, 0s);
+    scenario.WaitForSuccessor(primary, 2s);
+    EXPECT_TRUE(primary.is_stopping());
+    scenario.WaitUntil("the node has stopped", [&] { return !primary.is_stopping(); });
+    scenario.WaitUntil("its copy is a replica",
+                       [&] { return scenario.HasRole(primary, ServingRole::kReplica); });
+    scenario.RunFor(2s);
+  }
+  scenario.HealAndCheckConvergence();
 }
 
 TEST(UnreservedElectionScenario, NodeRefusesAnAnnouncementFromAnotherClusterOrEpoch) {
