@@ -39,6 +39,7 @@ TEST(RecordCodecTest, PreservesEveryField) {
                              "proof",
                              true,
                              true,
+                             true,
                              {{3}},
                              "host id",
                              "boot id"});
