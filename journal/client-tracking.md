@@ -22,6 +22,7 @@ faults in that:
   commit removed it without a message. The next writer then invalidated nothing.
 
 Now the writer's own entry is invalidated as the write executes, and the commit has no exception.
+For NOLOOP that was [wrong too](bug-364-client-cache-stays-stale.md).
 
 ## Replicas
 

@@ -1,8 +1,10 @@
 """A client that caches its reads is told of every change."""
 
+import time
+
 import pytest
 
-from harness import Connection, compute_slot
+from harness import Connection, compute_slot, wait_until
 
 FLUSH = [b"invalidate", None]
 
@@ -77,3 +79,96 @@ def test_a_full_table_invalidates_the_keys_that_it_drops(start_cluster):
         writer.execute_pipeline(("set", key, 1) for key in keys)
         while len(invalidated) < len(keys):
             invalidated.update(reader.read_reply()[1])
+
+
+def test_a_command_that_fails_after_removing_expired_fields_invalidates_its_key(shared_cluster):
+    address = shared_cluster.get_primary(shared_cluster.find_shard(compute_slot("bag")))["address"]
+    with Connection(address) as writer, open_tracking_connection(address) as reader:
+        # The active expiry may come first in some rounds.
+        for _ in range(5):
+            writer.execute_command("hset", "bag", "name", "text", "item", 1)
+            writer.execute_command("hpexpire", "bag", 60, "fields", 1, "item")
+            if reader.execute_command("hexists", "bag", "item") == 0:
+                writer.execute_command("hset", "bag", "name", "text")
+            else:
+                deadline = time.monotonic() + 0.1
+                while time.monotonic() < deadline:
+                    writer.execute_pipeline([("hincrby", "bag", "name", 1)])
+            assert reader.read_reply() == [b"invalidate", [b"bag"]]
+
+
+def test_a_read_that_fails_with_wrongtype_is_tracked(shared_cluster):
+    address = shared_cluster.get_primary(shared_cluster.find_shard(compute_slot("type")))["address"]
+    with Connection(address) as writer, open_tracking_connection(address) as reader:
+        writer.execute_command("sadd", "type", 1)
+        script = "return redis.pcall('get', KEYS[1]).err ~= nil"
+        assert reader.execute_command("eval_ro", script, 1, "type") == 1
+        writer.execute_command("set", "type", 1)
+        assert reader.read_reply() == [b"invalidate", [b"type"]]
+
+
+def test_a_script_that_began_before_the_first_tracking_client_invalidates(start_cluster):
+    address = start_cluster(shard_count=1).get_primary(0)["address"]
+    script = """
+        repeat until redis.call('pubsub', 'numsub', 'signal')[2] > 0
+        return redis.call('set', '{a}undeclared', 1)"""
+    with Connection(address) as writer, Connection(address) as observer:
+        writer.send_command("eval", script, 1, "a")
+        wait_until(
+            lambda: b"cmd=eval" in observer.execute_command("client", "list"), "the script runs"
+        )
+        with open_tracking_connection(address) as reader:
+            assert reader.execute_command("get", "{a}undeclared") is None
+            observer.execute_command("subscribe", "signal")
+            assert writer.read_reply() == "OK"
+            assert reader.read_reply() == [b"invalidate", [b"{a}undeclared"]]
+
+
+def test_noloop_does_not_hide_an_earlier_uncommitted_write_of_another_client(start_cluster):
+    cluster = start_cluster(shard_count=1)
+    address = cluster.get_primary(0)["address"]
+    replica_nodes = [copy["node"] for copy in cluster.get_copies(0, "replica")]
+    with (
+        Connection(address) as writer,
+        Connection(address) as observer,
+        open_tracking_connection(address, "noloop") as reader,
+    ):
+        reader.execute_command("hgetall", "cart")
+        for node in replica_nodes:
+            cluster.pause_node(node)
+        for connection, name in ((writer, "hset"), (reader, "hsetnx")):
+            connection.send_command(name, "cart", name, 1)
+            statistic = f"cmdstat_{name}:".encode()
+            wait_until(
+                lambda text=statistic: text in observer.execute_command("info", "commandstats"),
+                f"{name} has executed",
+            )
+        for node in replica_nodes:
+            cluster.resume_node(node)
+        replies = [reader.read_reply(), reader.read_reply()]
+        assert [b"invalidate", [b"cart"]] in replies or FLUSH in replies
+
+
+def test_an_invalidation_that_arrives_before_a_client_blocks_is_sent(start_cluster):
+    address = start_cluster(shard_count=1).get_primary(0)["address"]
+    script = "repeat until redis.call('pubsub', 'numsub', 'signal')[2] > 0"
+    with (
+        Connection(address) as lock_holder,
+        Connection(address) as writer,
+        open_tracking_connection(address) as reader,
+    ):
+        reader.execute_command("get", "price")
+        for connection, command in (
+            (lock_holder, ("eval", script, 1, "queue")),
+            (reader, ("blpop", "queue", 0)),
+        ):
+            connection.send_command(*command)
+            wait_until(
+                lambda name=command[0]: (
+                    f"cmd={name}" in str(writer.execute_command("client", "list"))
+                ),
+                f"{command[0]} has started",
+            )
+        writer.execute_command("set", "price", 1)
+        writer.execute_command("subscribe", "signal")
+        assert reader.read_reply() == [b"invalidate", [b"price"]]

@@ -169,6 +169,41 @@ def test_nothing_is_published_before_its_write_is_committed(cluster, connect):
     assert subscriber.execute_command("ping") == [b"pong", b""]
 
 
+@pytest.mark.parametrize(
+    "commands",
+    [
+        [("eval", "return redis.call('publish', 'c', 'announcement')", 0)],
+        [("multi",), ("publish", "c", "announcement"), ("exec",)],
+    ],
+    ids=["script", "block"],
+)
+def test_a_message_of_a_request_without_keys_waits_for_earlier_writes(cluster, connect, commands):
+    shard = cluster.find_shard(compute_slot("order"))
+    address = cluster.get_primary(shard)["address"]
+    subscriber = subscribe(connect(address), "subscribe", "c")
+    writer, marker = connect(address), connect(address)
+    replica_nodes = [copy["node"] for copy in cluster.get_copies(shard, "replica")]
+    for node in replica_nodes:
+        cluster.pause_node(node)
+    for command in [("incr", "order"), *commands]:
+        writer.send_command(*command)
+    last_command = f"cmd={commands[-1][0]}".encode()
+    wait_until(lambda: last_command in marker.execute_command("client", "list"), "it has started")
+    marker.execute_command("publish", "c", "paused")
+    assert read_events_until(subscriber, "paused") == []
+    for node in replica_nodes:
+        cluster.resume_node(node)
+    assert read_payloads(subscriber, 1) == ["announcement"]
+
+
+def test_a_message_follows_those_of_the_client_s_earlier_transaction(shared_cluster, connect):
+    address = shared_cluster.get_primary(shared_cluster.find_shard(compute_slot("a")))["address"]
+    subscriber = subscribe(connect(address), "subscribe", "sequence")
+    script = "for index = 1, 20000 do redis.call('publish', 'sequence', index) end"
+    connect(address).execute_pipeline([("eval", script, 1, "a"), ("publish", "sequence", "end")])
+    assert len(read_events_until(subscriber, "end")) == 20000
+
+
 def test_a_subscriber_that_does_not_read_is_disconnected(cluster, connect):
     first, second, _ = cluster.get_seeds()
     slow, fast = (subscribe(connect(first), "subscribe", "news") for _ in range(2))

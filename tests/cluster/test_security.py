@@ -176,6 +176,18 @@ def test_clients_continue_through_a_sync_a_migration_and_a_failover(secured_clus
     assert run_redis_cli(cluster, credentials, "readonly", "GET", "{tag}cli") == "value"
 
 
+def test_messages_pass_between_secured_nodes(secured_cluster, credentials):
+    first_seed, second_seed = secured_cluster.get_seeds()[:2]
+    with Connection(second_seed) as subscriber:
+        subscriber.execute_command("AUTH", "readonly", credentials.secrets["readonly-password"])
+        with pytest.raises(ReplyError, match="NOPERM"):
+            subscriber.execute_command("PUBLISH", "news", "refused")
+        subscriber.execute_command("SUBSCRIBE", "news")
+        with Connection(first_seed) as publisher:
+            publisher.execute_command("PUBLISH", "news", "accepted")
+        assert subscriber.read_reply() == [b"message", b"news", b"accepted"]
+
+
 def reload_nodes(cluster):
     for name in cluster.node_names:
         expected_count = cluster.read_log(name).count("the reload has finished\n") + 1

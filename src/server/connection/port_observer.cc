@@ -113,6 +113,7 @@ void PortObserver::HandleExpiredKey(SlotId slot, const KeyDigest& digest, const 
 
 Task<Status> PortObserver::ExecuteCommand(ClientSession& session, const Command& command,
                                           CommandContext& context) {
+  if (!port_.context.copy->is_observed) return command.handler(context);
   if (command.HasFlag(CommandFlag::kReadOnly)) return ExecuteRead(session, command, context);
   if (!PublishesEvents() && tracking_.client_count() == 0) return command.handler(context);
   return ExecuteWrite(session.id, command, context);
@@ -124,13 +125,15 @@ Task<Status> PortObserver::ExecuteRead(ClientSession& session, const Command& co
   ObservedWrites writes;
   transaction.RecordWritesIn(&writes);
   const absl::Cleanup stop_recording = [&] { transaction.RecordWritesIn(nullptr); };
-  CO_RETURN_IF_ERROR(co_await command.handler(context));
+  const Status status = co_await command.handler(context);
+  // A user error is a reply like any other, and its transaction commits.
+  if (!status && !IsUserError(status.error())) co_return status;
   AddFieldExpiries(writes, context);
-  const bool reports_misses = event_classes_.HasClass('m') && PublishesEvents();
+  const bool reports_misses = status && event_classes_.HasClass('m') && PublishesEvents();
   // Only this client's own requests can end its tracking.
   const TrackingClient* client = tracking_.FindClient(session.id);
   const bool may_cache = client != nullptr && MayCacheReads(*client, session);
-  if (!reports_misses && !may_cache) co_return {};
+  if (!reports_misses && !may_cache) co_return status;
   for (size_t index = 0; index < context.keys.size(); ++index) {
     const Key& key = context.keys[index];
     if (reports_misses && transaction.InspectKey(key).presence != KeyPresence::kAlive) {
@@ -144,7 +147,7 @@ Task<Status> PortObserver::ExecuteRead(ClientSession& session, const Command& co
     }
     CO_RETURN_IF_ERROR(co_await PaceLoop(context));
   }
-  co_return {};
+  co_return status;
 }
 
 // A read that follows the write in the overlay needs no invalidation for it, so only the keys that
@@ -165,8 +168,10 @@ Task<Status> PortObserver::ExecuteWrite(uint64_t client_id, const Command& comma
   const size_t reply_offset = context.reply.size();
   transaction.RecordWritesIn(&writes);
   const absl::Cleanup stop_recording = [&] { transaction.RecordWritesIn(nullptr); };
-  CO_RETURN_IF_ERROR(co_await command.handler(context));
+  const Status status = co_await command.handler(context);
+  // After a user error the transaction still commits the removal of expired fields.
   AddFieldExpiries(writes, context);
+  CO_RETURN_IF_ERROR(status);
   ObjectSet visited_keys;
   for (size_t index = 0; index < changes.size(); ++index) {
     const Key& key = context.keys[index];

@@ -140,15 +140,17 @@ Task<Status> HandleUnsubscribe(ServerRequest& request) {
   co_return {};
 }
 
-// A message must not announce an earlier write of its pipeline that may yet be discarded.
-Task<Status> PrepareToPublish(ServerRequest& request) {
-  ClientSession& session = request.session;
+// For a message outside a transaction. It must not announce an earlier write of its pipeline that
+// may yet be discarded, nor overtake the messages of a committed transaction.
+Task<> PrepareToPublish(ClientSession& session) {
   if (session.HasBarrierBefore(std::numeric_limits<WriterGeneration>::max())) {
     co_await session.replies.WaitUntilEmpty();
   }
-  if (!request.keys.empty()) CO_RETURN_IF_ERROR(co_await RequireSlot(session, request.slot));
-  co_await WaitWhileCongested(request.context.runtime, request.context.counters.message_broker);
-  co_return {};
+  if (EffectQueue& effects = session.port.executor.effects(); !effects.empty()) {
+    co_await effects.WaitForCommittedEffects();
+  }
+  const ClientContext& context = session.port.context;
+  co_await WaitWhileCongested(context.runtime, context.counters.message_broker);
 }
 
 template <MessageKind kKind>
@@ -160,8 +162,9 @@ Task<Status> HandlePublish(ServerRequest& request) {
     co_return MakeUserError(
         fmt::format("ERR the channel name exceeds the limit of {} bytes", kMaxChannelBytes));
   }
-  if (!IsWithinExec(request)) {
-    CO_RETURN_IF_ERROR(co_await PrepareToPublish(request));
+  if (transaction == nullptr) co_await PrepareToPublish(session);
+  if (kKind == MessageKind::kSharded && !IsWithinExec(request)) {
+    CO_RETURN_IF_ERROR(co_await RequireSlot(session, request.slot));
   } else if (kKind == MessageKind::kSharded &&
              (transaction != nullptr ? transaction->slot() != ComputeSlot(channel)
                                      : !HasSlot(request.context.copy, ComputeSlot(channel)))) {

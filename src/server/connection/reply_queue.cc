@@ -175,6 +175,11 @@ void ReplyQueue::DiscardRunningReply() {
   bytes_.resize(finished_size_);
   has_writer_ = false;
   writer_reservation_.Resize(0);
+  // Pushes that follow this reply would be held for as long as the client is blocked.
+  if (!pushes_.empty() && pushes_.back().reply_count > finished_reply_count_) {
+    pushes_.back().reply_count = finished_reply_count_;
+    finished_.NotifyAll();
+  }
 }
 
 Waiter ReplyQueue::WaitForSentReply() {

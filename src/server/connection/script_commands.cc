@@ -63,7 +63,8 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
                               .is_read_only = !(request.command->flags & CommandFlag::kWrite),
                               .reply = reply,
                               .execute_server_command = execute_server_command,
-                              .observer = session.FindCommandObserver()};
+                              // A client may turn its tracking on while the script runs.
+                              .observer = &session};
   CO_RETURN_IF_ERROR(co_await engine.Execute(*script, context));
   // Commit would fail too, but would discard the keys that the next attempt must lock.
   co_return transaction != nullptr ? transaction->CheckCanCommit() : Status{};

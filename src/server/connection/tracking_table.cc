@@ -46,7 +46,8 @@ void TrackingTable::RecordRead(uint64_t client_id, ObjectId id, std::string_view
     entry->second.name = name;
     size_bytes_ += kBytesPerKey + name.size();
   }
-  if (entry->second.client_ids.insert(client_id).second) size_bytes_ += kBytesPerClient;
+  if (entry->second.readers.insert_or_assign(client_id, false).second)
+    size_bytes_ += kBytesPerClient;
   while (size_bytes_ > reservation_.quota().limit_bytes() / kQuotaDivisor ||
          !reservation_.TryResize(size_bytes_)) {
     // The order is that of a hash, so the next key is a random one.
@@ -59,19 +60,27 @@ void TrackingTable::InvalidateForWriter(ObjectId id, std::string_view name, uint
   const TrackingClient* client = FindClient(writer_id);
   if (client == nullptr) return;
   const auto entry = keys_.find({id.low, id.high});
-  const bool has_read = entry != keys_.end() && entry->second.client_ids.erase(writer_id) > 0;
-  if (has_read) size_bytes_ -= kBytesPerClient;
-  const auto has_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+  const bool has_read = entry != keys_.end() && entry->second.readers.contains(writer_id);
   const TrackingOptions& options = client->options;
+  if (options.skips_own_writes) {
+    // It stays a reader until the commit: its write may fail, or follow an uncommitted one.
+    if (has_read) entry->second.readers[writer_id] = true;
+    return;
+  }
+  if (has_read) {
+    entry->second.readers.erase(writer_id);
+    size_bytes_ -= kBytesPerClient;
+  }
+  const auto has_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
   const bool is_cached =
       options.is_broadcast ? std::ranges::any_of(options.prefixes, has_prefix) : has_read;
-  if (is_cached && !options.skips_own_writes) SendInvalidation(writer_id, name);
+  if (is_cached) SendInvalidation(writer_id, name);
 }
 
 void TrackingTable::InvalidateKey(ObjectId id, std::optional<std::string_view> name,
                                   uint64_t writer_id) {
   if (const auto entry = keys_.find({id.low, id.high}); entry != keys_.end()) {
-    RemoveKey(entry);
+    RemoveKey(entry, writer_id);
     reservation_.Resize(size_bytes_);
   }
   for (const auto& [prefix, client_ids] : prefixes_) {
@@ -113,15 +122,16 @@ void TrackingTable::SendInvalidation(uint64_t client_id, std::optional<std::stri
   });
 }
 
-void TrackingTable::RemoveKey(TrackedKeys::iterator entry) {
-  const auto& [name, client_ids] = entry->second;
-  for (const uint64_t client_id : client_ids) {
+void TrackingTable::RemoveKey(TrackedKeys::iterator entry, uint64_t writer_id) {
+  const auto& [name, readers] = entry->second;
+  for (const auto& [client_id, has_own_write] : readers) {
+    if (has_own_write && client_id == writer_id) continue;
     const TrackingClient* client = FindClient(client_id);
     if (client != nullptr && !client->options.is_broadcast) {
       SendInvalidation(client_id, name);
     }
   }
-  size_bytes_ -= kBytesPerKey + name.size() + kBytesPerClient * client_ids.size();
+  size_bytes_ -= kBytesPerKey + name.size() + kBytesPerClient * readers.size();
   keys_.erase(entry);
 }
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <map>
@@ -73,11 +72,13 @@ class TrackingTable {
  private:
   struct TrackedKey {
     std::string name;
-    absl::btree_set<uint64_t> client_ids;  // Some may have left.
+    // By client id; some may have left. The value is true if that client has NOLOOP and has written
+    // the key since its last read.
+    absl::btree_map<uint64_t, bool> readers;
   };
   using TrackedKeys = absl::btree_map<std::pair<uint64_t, uint64_t>, TrackedKey>;
 
-  void RemoveKey(TrackedKeys::iterator entry);
+  void RemoveKey(TrackedKeys::iterator entry, uint64_t writer_id = 0);
   void ClearKeys();
 
   const Sessions& sessions_;

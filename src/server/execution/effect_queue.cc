@@ -10,20 +10,31 @@ void EffectQueue::AddEffects(std::vector<CommitEffect> effects,
   entries_.push_back({std::move(effects), barrier});
 }
 
+Task<> EffectQueue::WaitForCommittedEffects() {
+  const uint64_t end_count = released_count_ + entries_.size();
+  while (released_count_ < end_count && !IsPending(entries_.front())) co_await released_.Wait();
+}
+
+bool EffectQueue::IsPending(const Entry& entry) const {
+  return entry.barrier &&
+         copy_->replicator.GetBarrierState(*entry.barrier) == BarrierState::kPending;
+}
+
 Task<> EffectQueue::ReleaseEntries() {
   Replicator& replicator = copy_->replicator;
   Runtime& runtime = copy_->store.context().runtime;
-  for (; !entries_.empty(); entries_.pop_front()) {
+  while (!entries_.empty()) {
     auto& [effects, barrier] = entries_.front();
     // The wait has a timeout, after which the transaction can still commit.
-    while (barrier && replicator.GetBarrierState(*barrier) == BarrierState::kPending) {
-      co_await replicator.WaitForBarrier(*barrier);
-    }
-    if (barrier && replicator.GetBarrierState(*barrier) != BarrierState::kPassed) continue;
+    while (IsPending(entries_.front())) co_await replicator.WaitForBarrier(*barrier);
+    if (barrier && replicator.GetBarrierState(*barrier) != BarrierState::kPassed) effects.clear();
     for (CommitEffect& effect : effects) {
       effect();
       if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
     }
+    entries_.pop_front();
+    ++released_count_;
+    released_.NotifyAll();
   }
 }
 

@@ -421,7 +421,15 @@ void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view valu
   WriteSet& writes = PrepareWrite(key.name.size() + value.size());
   // The transaction cannot commit, so only the key's existence matters.
   if (IsTooLarge()) value = {};
-  adds_data_ |= !is_removing_by_copy_ && (value.size() >= read_size_ || key.digest != read_digest_);
+  // A hash is also written again when only its deadlines change.
+  const bool is_same_hash =
+      info.type == ValueType::kHash &&
+      (info.collection != CollectionId{}
+           ? FindState(key.digest).value_or(KeyInfo{}).collection == info.collection
+           : !info.field_deadlines.empty() && key.digest == read_digest_ &&
+                 value.size() == read_size_);
+  adds_data_ |= !is_removing_by_copy_ && !is_same_hash &&
+                (value.size() >= read_size_ || key.digest != read_digest_);
   if (RequiresFormatLevel5(info)) [[unlikely]] {
     RequireFormatLevel5();
   }

@@ -40,6 +40,27 @@ TEST_F(MemoryLimitTest, LargeRangeRemovalSucceedsWhileTheIndexMemoryIsExhausted)
   EXPECT_EQ(Execute("zcard board"), ":10000");
 }
 
+TEST_F(MemoryLimitTest, ExpiredFieldsAreRemovedWhileTheIndexMemoryIsExhausted) {
+  uses_format_level_5 = true;
+  for (const size_t field_count : {4, 300}) {
+    fixture.store().SetIndexMemoryExhausted(false);
+    Execute("del cart");
+    AddMembers(ValueType::kHash, "cart", 0, field_count);
+    ASSERT_EQ(Execute("hpexpire cart 100 fields 1 m0"), "[:1]");
+    ASSERT_EQ(Execute("hexpire cart 100 fields 2 m1 m2"), "[:1 :1]");
+    fixture.store().SetIndexMemoryExhausted(true);
+    fixture.simulation().RunFor(200ms);
+    // In the executor a read of a hash with a due field becomes such a write.
+    CheckScript(R"(
+      hgetex cart fields 1 m0 => [nil]
+      expire cart 100 => :1
+      hpersist cart fields 1 m1 => [:1]
+      hgetex cart px 0 fields 1 m2 => [2]
+    )");
+    EXPECT_THAT(Execute("hsetex cart ex 100 fields 1 new 1"), HasSubstr("memory limit"));
+  }
+}
+
 TEST_F(MemoryLimitTest, RangeRemovalThatFullReplicasCannotStoreLogsNothing) {
   for (size_t begin = 0; begin < 200'000; begin += 10'000) {
     AddMembers(ValueType::kSortedSet, "board", begin, begin + 10'000);
