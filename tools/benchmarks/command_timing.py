@@ -34,6 +34,14 @@ COMMANDS = (
     "HINCRBY {k}hash $member 1",
     "HSCAN {k}hash 0 COUNT 100",
     "HGETALL {k}hash",
+    "HSETEX {k}expiring EX 100000 FIELDS 1 $member $rank",
+    "HEXPIRE {k}expiring 100000 FIELDS 1 $member",
+    "HGETEX {k}expiring EX 100000 FIELDS 1 $member",
+    "HTTL {k}expiring FIELDS 1 $member",
+    "HMGET {k}expiring $member",
+    "HINCRBYFLOAT {k}expiring $member 1",
+    "HPERSIST {k}expiring FIELDS 1 member:8; HEXPIRE {k}expiring 100000 FIELDS 1 member:8",
+    "PUBLISH channel $value",
     "LLEN {k}list",
     "LINDEX {k}list $rank",
     "LRANGE {k}list 5 14",
@@ -92,7 +100,11 @@ def _fill_collections(connection: Connection, member_count: int) -> None:
         ranks = range(first, min(first + 1000, member_count))
         members = [f"member:{rank}" for rank in ranks]
         pairs = list(zip(members, map(str, ranks), strict=True))
-        connection.execute_command("HSET", "{k}hash", *(item for pair in pairs for item in pair))
+        fields = [item for pair in pairs for item in pair]
+        connection.execute_command("HSET", "{k}hash", *fields)
+        connection.execute_command(
+            "HSETEX", "{k}expiring", "EX", 100_000, "FIELDS", len(pairs), *fields
+        )
         connection.execute_command(
             "ZADD", "{k}zset", *(item for pair in pairs for item in pair[::-1])
         )

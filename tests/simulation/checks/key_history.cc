@@ -15,6 +15,18 @@ constexpr uint64_t MakeBit(size_t index) { return uint64_t{1} << index; }
 
 }  // namespace
 
+std::vector<KeyModel> ClockBounds::ListExpiredStates(const KeyModel& model, UnixMillis time) const {
+  std::vector<KeyModel> states;
+  while (true) {
+    const KeyModel& previous = states.empty() ? model : states.back();
+    const UnixMillis deadline = previous.GetFirstFieldExpiry();
+    if (deadline == 0 || !may_have_expired(deadline, time)) break;
+    states.emplace_back(previous).RemoveExpiredFields(deadline);
+  }
+  if (model.expiry != 0 && may_have_expired(model.expiry, time)) states.emplace_back();
+  return states;
+}
+
 bool KeyHistory::CanBegin(bool is_write, size_t command_count) const {
   const auto is_undecided_write = [](const Entry& entry) {
     return entry.IsUnknownWrite() ||
@@ -120,11 +132,17 @@ std::set<KeyHistory::State> KeyHistory::FindStates(EntryMask required, bool stop
           (entry.predecessors & executed & ~state.applied) != 0) {
         continue;
       }
-      const UnixMillis expiry = state.model.expiry;
-      if (expiry == 0 || expiry > bounds.get_min_time(entry.min_time)) apply_entry(state, index);
-      if (expiry != 0 &&
-          bounds.may_have_expired(expiry, entry.IsUnknownWrite() ? bounds.now : entry.max_time)) {
-        apply_entry({.applied = state.applied}, index);
+      const auto is_current = [&](const KeyModel& model) {
+        const auto has_passed = [&](UnixMillis deadline) {
+          return deadline != 0 && deadline <= bounds.get_min_time(entry.min_time);
+        };
+        return !has_passed(model.GetEndTime()) &&
+               !(entry.command.UsesFields() && has_passed(model.GetFirstFieldExpiry()));
+      };
+      if (is_current(state.model)) apply_entry(state, index);
+      const UnixMillis max_time = entry.IsUnknownWrite() ? bounds.now : entry.max_time;
+      for (KeyModel& model : bounds.ListExpiredStates(state.model, max_time)) {
+        if (is_current(model)) apply_entry({state.applied, std::move(model)}, index);
       }
     }
   }

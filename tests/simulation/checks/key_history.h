@@ -3,7 +3,8 @@
 // Whenever no command is in flight, it searches all orders of the commands since the last such
 // moment, and keeps the set of states in which the key can be. An order respects real time and each
 // pipeline. A write with an unknown outcome may take effect at any later time, or never. A rejected
-// command never takes effect. A key expires once, within the clock bounds of its commands.
+// command never takes effect. A key or a field expires once, within the clock bounds of its
+// commands.
 #pragma once
 
 #include <functional>
@@ -21,6 +22,10 @@ struct ClockBounds {
   // The earliest time by which a command that began at `start_time` may judge a key.
   std::function<UnixMillis(UnixMillis start_time)> get_min_time;
   std::function<bool(UnixMillis deadline, UnixMillis time)> may_have_expired;
+
+  // The states other than `model` itself to which expiry may have led by `time`. Fields expire in
+  // the order of their deadlines.
+  std::vector<KeyModel> ListExpiredStates(const KeyModel& model, UnixMillis time) const;
 };
 
 class KeyHistory {

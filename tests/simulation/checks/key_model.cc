@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 namespace pinkv {
 namespace {
@@ -15,55 +16,25 @@ struct OpcodeTraits {
 };
 
 // Indexed by Opcode.
-constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>({{"GET", false},
-                                                            {"SET", true},
-                                                            {"INCRBY", true},
-                                                            {"DEL", true},
-                                                            {"PEXPIREAT", true},
-                                                            {"PERSIST", true},
-                                                            {"PEXPIRETIME", false},
-                                                            {"HSET", true},
-                                                            {"HDEL", true},
-                                                            {"HGET", false},
-                                                            {"HLEN", false},
-                                                            {"HGETALL", false},
-                                                            {"ZADD", true},
-                                                            {"ZINCRBY", true},
-                                                            {"ZREM", true},
-                                                            {"ZPOPMIN", true},
-                                                            {"ZREMRANGEBYRANK", true},
-                                                            {"ZSCORE", false},
-                                                            {"ZRANK", false},
-                                                            {"ZCARD", false},
-                                                            {"ZRANGE", false},
-                                                            {"SADD", true},
-                                                            {"SREM", true},
-                                                            {"SISMEMBER", false},
-                                                            {"SCARD", false},
-                                                            {"SMEMBERS", false},
-                                                            {"LPUSH", true},
-                                                            {"RPUSH", true},
-                                                            {"LPOP", true},
-                                                            {"RPOP", true},
-                                                            {"BLPOP", true},
-                                                            {"RPOPLPUSH", true},
-                                                            {"LTRIM", true},
-                                                            {"LREM", true},
-                                                            {"LINSERT", true},
-                                                            {"LRANGE", false},
-                                                            {"LINDEX", false},
-                                                            {"LLEN", false},
-                                                            {"SET", true},
-                                                            {"APPEND", true},
-                                                            {"SETRANGE", true},
-                                                            {"GET", false},
-                                                            {"GETRANGE", false},
-                                                            {"STRLEN", false},
-                                                            {"stream read", false},
-                                                            {"stream write", true},
-                                                            {"COPY", true},
-                                                            {"RENAME", true},
-                                                            {"FLUSHALL", true}});
+constexpr auto kOpcodeTraits = std::to_array<OpcodeTraits>(
+    {{"GET", false},          {"SET", true},          {"INCRBY", true},
+     {"DEL", true},           {"PEXPIREAT", true},    {"PERSIST", true},
+     {"PEXPIRETIME", false},  {"HSET", true},         {"HDEL", true},
+     {"HGET", false},         {"HLEN", false},        {"HGETALL", false},
+     {"HPEXPIREAT", true},    {"HSETEX", true},       {"HPERSIST", true},
+     {"HPEXPIRETIME", false}, {"ZADD", true},         {"ZINCRBY", true},
+     {"ZREM", true},          {"ZPOPMIN", true},      {"ZREMRANGEBYRANK", true},
+     {"ZSCORE", false},       {"ZRANK", false},       {"ZCARD", false},
+     {"ZRANGE", false},       {"SADD", true},         {"SREM", true},
+     {"SISMEMBER", false},    {"SCARD", false},       {"SMEMBERS", false},
+     {"LPUSH", true},         {"RPUSH", true},        {"LPOP", true},
+     {"RPOP", true},          {"BLPOP", true},        {"RPOPLPUSH", true},
+     {"LTRIM", true},         {"LREM", true},         {"LINSERT", true},
+     {"LRANGE", false},       {"LINDEX", false},      {"LLEN", false},
+     {"SET", true},           {"APPEND", true},       {"SETRANGE", true},
+     {"GET", false},          {"GETRANGE", false},    {"STRLEN", false},
+     {"stream read", false},  {"stream write", true}, {"COPY", true},
+     {"RENAME", true},        {"FLUSHALL", true}});
 
 constexpr const char* kMoveBackScript =
     "if redis.call('EXISTS', KEYS[1]) == 0 then return 0 end "
@@ -170,6 +141,37 @@ Words ExecuteCollectionCommand(Pairs& members, Opcode opcode, const Words& argum
   }
 }
 
+bool IsFieldExpiryOpcode(Opcode opcode) {
+  return opcode >= Opcode::kHPExpireAt && opcode <= Opcode::kHPExpireTime;
+}
+
+Words ExecuteFieldExpiryCommand(KeyModel& hash, Opcode opcode, const Words& arguments) {
+  if (opcode == Opcode::kHSetEx) {
+    for (size_t index = 1; index < arguments.size(); index += 2) {
+      EmplaceMember(hash.members, arguments[index]) = arguments[index + 1];
+      hash.field_expiries[arguments[index]] = arguments[0];
+    }
+    return {1};
+  }
+  Words reply;
+  for (const Word field : std::span(arguments).subspan(opcode == Opcode::kHPExpireAt ? 1 : 0)) {
+    if (GetMember(hash.members, field) == kNullWord) {
+      reply.push_back(-2);
+    } else if (opcode == Opcode::kHPExpireAt) {
+      hash.field_expiries[field] = arguments[0];
+      reply.push_back(1);
+    } else if (!hash.field_expiries.contains(field)) {
+      reply.push_back(-1);
+    } else if (opcode == Opcode::kHPersist) {
+      hash.field_expiries.erase(field);
+      reply.push_back(1);
+    } else {
+      reply.push_back(hash.field_expiries.at(field));
+    }
+  }
+  return reply;
+}
+
 Words SelectIndexes(const Words& elements, Word first, Word last) {
   const Word size = std::ssize(elements);
   const Word begin = std::clamp<Word>(first < 0 ? first + size : first, 0, size);
@@ -264,6 +266,13 @@ Words ExecuteTokenArrayCommand(Pairs& tokens, Opcode opcode, const Words& argume
 
 bool KeyCommand::IsWrite() const { return GetTraits(opcode).is_write; }
 
+std::optional<UnixMillis> KeyCommand::FindExpiry() const {
+  if (opcode == Opcode::kSet && arguments.size() == 2) return arguments[1];
+  const bool has_expiry =
+      opcode == Opcode::kPExpireAt || opcode == Opcode::kHPExpireAt || opcode == Opcode::kHSetEx;
+  return has_expiry ? std::optional(arguments[0]) : std::nullopt;
+}
+
 std::vector<std::string> KeyCommand::FormatArguments(const std::string& key) const {
   const std::string name(GetTraits(opcode).name);
   if (opcode == Opcode::kCopyAndRename || opcode == Opcode::kRenameTwice) {
@@ -275,6 +284,12 @@ std::vector<std::string> KeyCommand::FormatArguments(const std::string& key) con
   std::vector<std::string> request = {name, key};
   std::ranges::transform(arguments, std::back_inserter(request), FormatWord);
   if (opcode == Opcode::kSet && arguments.size() == 2) request.insert(request.end() - 1, "PXAT");
+  if (IsFieldExpiryOpcode(opcode)) {
+    const ptrdiff_t offset = FindExpiry() ? 1 : 0;
+    const ptrdiff_t count = (std::ssize(arguments) - offset) / (opcode == Opcode::kHSetEx ? 2 : 1);
+    request.insert(request.begin() + 2 + offset, {"FIELDS", std::to_string(count)});
+  }
+  if (opcode == Opcode::kHSetEx) request.insert(request.begin() + 2, "PXAT");
   if (opcode == Opcode::kBLPop) request.emplace_back("0.05");
   if (opcode == Opcode::kRPopLPush) request.push_back(key);
   if (opcode == Opcode::kLInsert) request.insert(request.begin() + 2, "AFTER");
@@ -291,6 +306,7 @@ Result<Words> KeyCommand::ParseReply(ReplyView reply) const {
     return ParseWords(*++reply.begin());
   ASSIGN_OR_RETURN(Words words, ParseWords(reply));
   if (opcode == Opcode::kSMembers) std::ranges::sort(words);
+  if (opcode == Opcode::kHPExpireAt) std::ranges::replace(words, 2, 1);
   if (opcode != Opcode::kHGetAll || words.size() % 2 != 0) return words;
   Pairs fields;
   for (size_t index = 0; index < words.size(); index += 2) {
@@ -311,6 +327,15 @@ Words KeyModel::Execute(const KeyCommand& command) {
     Words reply = ExecuteListCommand(elements, command.opcode, arguments);
     if (elements.empty()) expiry = 0;
     return reply;
+  }
+  if (IsFieldExpiryOpcode(command.opcode)) {
+    return ExecuteFieldExpiryCommand(*this, command.opcode, arguments);
+  }
+  if (command.opcode == Opcode::kHSet || command.opcode == Opcode::kHDel) {
+    const size_t stride = command.opcode == Opcode::kHSet ? 2 : 1;
+    for (size_t index = 0; index < arguments.size(); index += stride) {
+      field_expiries.erase(arguments[index]);
+    }
   }
   switch (command.opcode) {
     case Opcode::kGet:
@@ -357,7 +382,34 @@ Words KeyModel::Execute(const KeyCommand& command) {
   }
 }
 
+UnixMillis KeyModel::GetEndTime() const {
+  if (field_expiries.empty() || field_expiries.size() < members.size()) return expiry;
+  UnixMillis last = 0;
+  for (const auto& [field, time] : field_expiries) last = std::max(last, time);
+  return expiry == 0 ? last : std::min(expiry, last);
+}
+
+UnixMillis KeyModel::GetFirstFieldExpiry() const {
+  UnixMillis first = 0;
+  for (const auto& [field, time] : field_expiries)
+    first = first == 0 ? time : std::min(first, time);
+  return first;
+}
+
+void KeyModel::RemoveExpiredFields(UnixMillis time) {
+  std::erase_if(field_expiries, [&](const auto& entry) {
+    if (entry.second <= time) RemoveMember(members, entry.first);
+    return entry.second <= time;
+  });
+  if (members.empty()) expiry = 0;
+}
+
 std::string KeyModel::ToString() const {
+  if (!field_expiries.empty()) {
+    return fmt::format("{} with expiry {} and field expiries {}", DescribeWords(Flatten(members)),
+                       expiry,
+                       DescribeWords(Flatten({field_expiries.begin(), field_expiries.end()})));
+  }
   if (stream.exists)
     return fmt::format("stream {} with expiry {}", DescribeWords(stream.ReadAll()), expiry);
   if (!elements.empty())

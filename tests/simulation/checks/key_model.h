@@ -1,6 +1,8 @@
 // The sequential specification of one key. It shares no code with src/server/commands.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -24,6 +26,10 @@ enum class Opcode {
   kHGet,  // Field.
   kHLen,
   kHGetAll,
+  kHPExpireAt,       // Absolute expiry, fields. The reply has 1 also if that time has passed.
+  kHSetEx,           // Absolute expiry, pairs of field and value.
+  kHPersist,         // Fields.
+  kHPExpireTime,     // Fields.
   kZAdd,             // Pairs of score and member.
   kZIncrBy,          // Increment, member.
   kZRem,             // Members.
@@ -69,6 +75,10 @@ struct KeyCommand {
   Words arguments;
 
   bool IsWrite() const;
+  // Whether it uses the fields of a hash, and therefore decides which of them have expired.
+  bool UsesFields() const { return opcode >= Opcode::kHSet && opcode <= Opcode::kHPExpireTime; }
+  // The absolute expiry that it gives to a key or to fields.
+  std::optional<UnixMillis> FindExpiry() const;
   std::vector<std::string> FormatArguments(const std::string& key) const;
   // ParseWords or ParseTokenSequence, with the members of HGETALL and SMEMBERS sorted.
   Result<Words> ParseReply(ReplyView reply) const;
@@ -83,11 +93,16 @@ struct KeyModel {
   Words elements{};  // Of a list.
   UnixMillis expiry = 0;
   StreamModel stream{};
+  std::map<Word, UnixMillis> field_expiries{};
 
   auto operator<=>(const KeyModel&) const = default;
 
-  // Returns the reply. Whether the key has expired is decided by the caller.
+  // Returns the reply. Whether the key or a field has expired is decided by the caller.
   Words Execute(const KeyCommand& command);
+  // Both return 0 if there is no such time. A hash ends with its last field.
+  UnixMillis GetEndTime() const;
+  UnixMillis GetFirstFieldExpiry() const;
+  void RemoveExpiredFields(UnixMillis time);
   std::string ToString() const;
 };
 

@@ -67,6 +67,27 @@ TEST_F(KeyHistoryTest, KeyExpiresOnceAndWithinTheClockBounds) {
   EXPECT_FALSE(RecordGet(1, 103));
 }
 
+TEST_F(KeyHistoryTest, FieldExpiresOnceAndTheLastOneEndsItsHash) {
+  const auto set_fields = [&] {
+    history = {};
+    EXPECT_TRUE(Record({Opcode::kHSetEx, {100, 1, 5}}, kExecuted, {1}));
+    EXPECT_TRUE(Record({Opcode::kHSetEx, {200, 2, 5}}, kExecuted, {1}));
+  };
+  const auto record_count = [&](Word count, UnixMillis time) {
+    return Record({.opcode = Opcode::kHLen}, kExecuted, {count}, time);
+  };
+  set_fields();
+  EXPECT_FALSE(record_count(1, 99));
+  set_fields();
+  EXPECT_FALSE(record_count(2, 110));
+  set_fields();
+  EXPECT_FALSE(Record({.opcode = Opcode::kPExpireTime}, kExecuted, {-1}, 210));
+  set_fields();
+  EXPECT_TRUE(record_count(2, 101));
+  EXPECT_TRUE(record_count(1, 102));
+  EXPECT_FALSE(Record({Opcode::kHPersist, {1}}, kExecuted, {1}, 103));
+}
+
 TEST_F(KeyHistoryTest, RecordsTheStatesThatABackupMayHold) {
   const size_t read = history.Begin({}, 0, 1);
   EXPECT_TRUE(Record({Opcode::kSet, {1}}, kExecuted, {kOkWord}));

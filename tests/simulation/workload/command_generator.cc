@@ -9,6 +9,8 @@ Word GetElementBytes(const KeyShape& shape) {
   return Word{kTokenHeaderBytes} + shape.member_padding_bytes;
 }
 
+bool IsHash(KeyKind kind) { return kind == KeyKind::kHash || kind == KeyKind::kExpiringHash; }
+
 // A key is deleted after about 30 writes, so few entries have a higher ID.
 constexpr Word kMaxDrawnStreamId = 20;
 
@@ -26,7 +28,7 @@ KeyCommand MakeFullRead(KeyKind kind) {
   if (kind == KeyKind::kTokenArray) return {.opcode = Opcode::kGetTokens};
   if (kind == KeyKind::kList) return {Opcode::kLRange, {0, -1}};
   if (kind == KeyKind::kSortedSet) return {Opcode::kZRange, {0, INT32_MAX}};
-  return {.opcode = kind == KeyKind::kHash ? Opcode::kHGetAll : Opcode::kGet};
+  return {.opcode = IsHash(kind) ? Opcode::kHGetAll : Opcode::kGet};
 }
 
 KeyShape CommandGenerator::DrawShape(KeyKind kind, uint16_t max_value_bytes, bool uses_expiry) {
@@ -55,7 +57,10 @@ KeyCommand CommandGenerator::DrawRead(const KeyShape& shape) {
     if (random_.DrawBool(0.3)) return {.opcode = Opcode::kSCard};
     return {Opcode::kSIsMember, {DrawMember(shape)}};
   }
-  const bool is_hash = shape.kind == KeyKind::kHash;
+  if (shape.kind == KeyKind::kExpiringHash && random_.DrawBool(0.3)) {
+    return {Opcode::kHPExpireTime, DrawMembers(shape)};
+  }
+  const bool is_hash = IsHash(shape.kind);
   if (random_.DrawBool(0.2)) return {.opcode = is_hash ? Opcode::kHLen : Opcode::kZCard};
   if (is_hash) return {Opcode::kHGet, {DrawMember(shape)}};
   if (random_.DrawBool(0.6)) {
@@ -81,6 +86,9 @@ KeyCommand CommandGenerator::DrawWrite(const KeyShape& shape, UnixMillis now) {
     return {random_.DrawBool(0.3) ? Opcode::kSRem : Opcode::kSAdd, DrawMembers(shape)};
   if (shape.kind == KeyKind::kList) return DrawListWrite(shape);
   if (shape.kind == KeyKind::kCounter) return {Opcode::kIncrBy, {DrawInteger(1, 1'000'000)}};
+  if (shape.kind == KeyKind::kExpiringHash && random_.DrawBool(0.6)) {
+    return DrawFieldExpiryWrite(shape, now);
+  }
   if (shape.kind != KeyKind::kString) return DrawCollectionWrite(shape);
   KeyCommand command{Opcode::kSet, {DrawValue(shape.max_value_bytes)}};
   if (shape.uses_expiry && random_.DrawBool(0.5)) command.arguments.push_back(DrawExpiry(now));
@@ -118,7 +126,7 @@ KeyCommand CommandGenerator::DrawListWrite(const KeyShape& shape) {
 }
 
 KeyCommand CommandGenerator::DrawCollectionWrite(const KeyShape& shape) {
-  const bool is_hash = shape.kind == KeyKind::kHash;
+  const bool is_hash = IsHash(shape.kind);
   if (random_.DrawBool(0.15)) return {is_hash ? Opcode::kHDel : Opcode::kZRem, DrawMembers(shape)};
   if (!is_hash && random_.DrawBool(0.4)) {
     if (random_.DrawBool(0.2)) return {Opcode::kZPopMin, {DrawInteger(1, 3)}};
@@ -133,6 +141,17 @@ KeyCommand CommandGenerator::DrawCollectionWrite(const KeyShape& shape) {
   for (const Word member : DrawMembers(shape)) {
     command.arguments.push_back(is_hash ? member : DrawInteger(-100, 100));
     command.arguments.push_back(is_hash ? DrawValue(shape.member_padding_bytes) : member);
+  }
+  return command;
+}
+
+KeyCommand CommandGenerator::DrawFieldExpiryWrite(const KeyShape& shape, UnixMillis now) {
+  if (random_.DrawBool(0.2)) return {Opcode::kHPersist, DrawMembers(shape)};
+  KeyCommand command{random_.DrawOneOf({Opcode::kHPExpireAt, Opcode::kHSetEx}), {DrawExpiry(now)}};
+  for (const Word field : DrawMembers(shape)) {
+    command.arguments.push_back(field);
+    if (command.opcode != Opcode::kHSetEx) continue;
+    command.arguments.push_back(DrawValue(shape.member_padding_bytes));
   }
   return command;
 }

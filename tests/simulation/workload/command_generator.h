@@ -6,7 +6,17 @@
 
 namespace pinkv {
 
-enum class KeyKind { kString, kCounter, kHash, kSortedSet, kSet, kList, kTokenArray, kStream };
+enum class KeyKind {
+  kString,
+  kCounter,
+  kHash,
+  kSortedSet,
+  kSet,
+  kList,
+  kTokenArray,
+  kStream,
+  kExpiringHash,  // Its fields get deadlines.
+};
 
 struct KeyShape {
   KeyKind kind = KeyKind::kString;
@@ -39,6 +49,7 @@ class CommandGenerator {
   KeyCommand DrawListRead(const KeyShape& shape);
   KeyCommand DrawListWrite(const KeyShape& shape);
   KeyCommand DrawCollectionWrite(const KeyShape& shape);
+  KeyCommand DrawFieldExpiryWrite(const KeyShape& shape, UnixMillis now);
   KeyCommand DrawTokenArrayRead(const KeyShape& shape);
   KeyCommand DrawTokenArrayWrite(const KeyShape& shape);
   KeyCommand DrawStreamRead();

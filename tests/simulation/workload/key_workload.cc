@@ -19,12 +19,14 @@ Task<> RepeatRead(SimulatedClient& client, Runtime& runtime, const HashTag& tag,
   }
 }
 
-std::set<KeyModel> AddExpiredState(std::set<KeyModel> models, const ClockBounds& bounds) {
-  const auto has_expired = [&](const KeyModel& model) {
-    return model.expiry != 0 && bounds.may_have_expired(model.expiry, bounds.now);
-  };
-  if (std::ranges::any_of(models, has_expired)) models.emplace();
-  return models;
+std::set<KeyModel> AddExpiredStates(const std::set<KeyModel>& models, const ClockBounds& bounds) {
+  std::set<KeyModel> result = models;
+  for (const KeyModel& model : models) {
+    for (KeyModel& state : bounds.ListExpiredStates(model, bounds.now)) {
+      result.insert(std::move(state));
+    }
+  }
+  return result;
 }
 
 // Nullopt unless a member's copy is open on that port.
@@ -113,7 +115,7 @@ Task<> KeyWorkload::CheckStates(Traffic& traffic, const PossibleStates& states) 
         if (!reply) return;
         ClockBounds bounds = GetClockBounds();
         bounds.now = machine.GetUnixTime();
-        if (models.empty()) models = AddExpiredState(states[index], bounds);
+        if (models.empty()) models = AddExpiredStates(states[index], bounds);
         const Result<Words> words = read.ParseReply(*reply);
         std::erase_if(models,
                       [&](KeyModel model) { return !words || model.Execute(read) != *words; });
@@ -284,10 +286,7 @@ void KeyWorkload::AddCommand(ClientRequest& request, WorkloadKey& key, KeyComman
                              uint64_t pipeline_id, std::optional<Words>* reply_output) {
   request.commands.push_back(command.FormatArguments(key.name));
   const UnixMillis now = traffic_.cluster().client_machine().GetUnixTime();
-  if (command.opcode == Opcode::kPExpireAt ||
-      (command.opcode == Opcode::kSet && command.arguments.size() == 2)) {
-    issue_times_.emplace(command.arguments.back(), now);
-  }
+  if (const auto expiry = command.FindExpiry()) issue_times_.emplace(*expiry, now);
   const size_t index = key.history.Begin(command, pipeline_id, now);
   request.completions.emplace_back([this, &key, index, reply_output, command = std::move(command)](
                                        CommandOutcome outcome, std::optional<ReplyView> reply) {

@@ -22,7 +22,7 @@ struct KeyWorkloadOptions {
   size_t bulk_load_count = 1;  // How often that client first writes every key without pause.
   std::vector<KeyKind> kinds = {KeyKind::kString,    KeyKind::kCounter, KeyKind::kHash,
                                 KeyKind::kSortedSet, KeyKind::kSet,     KeyKind::kTokenArray,
-                                KeyKind::kList,      KeyKind::kStream};
+                                KeyKind::kList,      KeyKind::kStream,  KeyKind::kExpiringHash};
   uint16_t max_value_bytes = 2000;
   size_t max_pipeline_size = 4;
   double expiring_key_probability = 0.25;
