@@ -71,6 +71,12 @@ Task<Status> SampleWithRepetition(CommandContext& context, Collection& collectio
 
 Task<Status> WriteLostMemberCount(CommandContext& context, Error error) {
   if (error.code != ErrorCode::kDataLoss) co_return std::unexpected(std::move(error));
+  const KeyInfo info = context.transaction.Find(context.keys[0]).value_or(KeyInfo{});
+  if (!info.field_deadlines.empty()) {
+    // It is unknown how many fields have expired.
+    CO_ASSIGN_OR_RETURN(const bool has_due_fields, context.transaction.HasDueFields(info));
+    if (has_due_fields) co_return std::unexpected(std::move(error));
+  }
   CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> lost_count,
                       co_await context.transaction.ReadLostMemberCount(context.keys[0]));
   if (!lost_count) co_return std::unexpected(std::move(error));

@@ -43,7 +43,14 @@ Task<Status> CheckStreamIds(CommandContext& context, Arguments arguments) {
 
 Status Stream::Open() {
   ASSIGN_OR_RETURN(const auto info, FindKey(transaction_, key_, ValueType::kStream));
-  if (info) collection_ = transaction_.OpenCollection(info->collection);
+  if (!info) return {};
+  // Only the loss marker of a salvage has no collection.
+  if (info->collection == CollectionId{}) [[unlikely]] {
+    return MakeError(ErrorCode::kDataLoss,
+                     "data loss: no copy can read a stream in slot {}; delete or restore it",
+                     transaction_.slot());
+  }
+  collection_ = transaction_.OpenCollection(info->collection);
   return {};
 }
 

@@ -33,6 +33,10 @@ std::optional<KeySpaceId> FindUsedIndex(const TypeDescriptor& type, KeySpaceId s
   return index && type.UsesKeySpace(*index) ? index : std::nullopt;
 }
 
+// The later key spaces, such as those of a stream's groups, must agree with each other. Otherwise a
+// command logs the removal of an absent entry, which stops every copy.
+bool CanGuessEntries(KeySpaceId space) { return space <= kFirstOpaqueKeySpace; }
+
 std::string EncodePut(const PutRecord& record) {
   std::string encoded;
   AppendRecord(encoded, record);
@@ -231,7 +235,10 @@ Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info)
   uint64_t member_count = 0;
   bool is_complete = true;
   bool are_counts_known = true;
+  bool can_be_guessed = true;
   std::vector<range::LostInterval> losses;
+  guessed_fields_.reset();
+  if (writes_guesses_ && !info.field_deadlines.empty()) guessed_fields_.emplace();
   for (const KeySpaceId id : ListSourceSpaces(info)) {
     const CollectionSpace space{info.collection, id};
     const MemberSummary summary = co_await MergeKeySpace(type, space, key.source_index);
@@ -244,6 +251,7 @@ Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info)
                              (lost_count == 0 || summary.final_page_bytes == *summary.string_size)
                        : lost_count == 0;
     are_counts_known &= lost_count.has_value();
+    can_be_guessed &= CanGuessEntries(id) || lost_count == 0;
     if (lost_count.value_or(0) == 0) continue;
     const auto& [begin, end] = *summary.incomplete_interval;
     losses.push_back({{slot_, info.collection, id, begin, end}, *lost_count});
@@ -262,7 +270,7 @@ Task<bool> SlotMerger::MergeCollection(const KeyState& key, const KeyInfo& info)
   if (is_complete) co_return true;
   ReportLoss(key, fmt::format("has {} members; some may be missing or outdated", member_count));
   has_guess_ |= !key.encoded_record.empty();
-  if (writes_guesses_) co_return true;
+  if (writes_guesses_) co_return can_be_guessed;
   // Without the counts, the collection would give wrong counts and ranks.
   if (!are_counts_known) co_return false;
   std::ranges::move(losses, std::back_inserter(lost_intervals_));
@@ -399,8 +407,14 @@ Task<> SlotMerger::WriteMembers(const TypeDescriptor& type, CollectionSpace spac
       } else if (is_final) {
         summary.final_page_bytes += value->size();
       }
+      if (guessed_fields_) {
+        const size_t key_hash = std::hash<std::string_view>()(key);
+        if (space.id == KeySpaceId::kByField) guessed_fields_->insert(key_hash);
+        // Its expiry would log the removal of an absent field.
+        if (!guessed_fields_->contains(key_hash)) continue;
+      }
       ++summary.member_count;
-      if (!is_final && !writes_guesses_) continue;
+      if (!is_final && !(writes_guesses_ && CanGuessEntries(space.id))) continue;
       // If the key becomes a marker, the first merge of the result drops these members.
       if (WriteEntry(type, space, key, *value)) {
         summary.final_member_count += is_final;

@@ -5,6 +5,8 @@
 // state or as a loss marker, or the slot is reported as lost.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <optional>
 #include <set>
@@ -107,6 +109,8 @@ class SlotMerger {
   bool has_unsalted_runs_ = false;
   SlotId slot_;
   std::set<CollectionId> written_collections_;  // Of `slot_`.
+  // While it guesses a hash with field deadlines: the hashes of the fields' keys.
+  std::optional<absl::flat_hash_set<size_t>> guessed_fields_;
   std::vector<range::LostInterval> lost_intervals_;
   bool has_marker_ = false;  // In `slot_`.
   bool has_guess_ = false;

@@ -5,7 +5,7 @@
 
 #include "runtime/async/spawned_task.h"
 #include "simulation/environment/seeded_random.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/damage_scenario.h"
 
 namespace pinkv {
 namespace {
@@ -117,6 +117,23 @@ TEST(FieldExpiryScenario, ManyFieldsThatNobodyReadsAreRemoved) {
       "5001");
   scenario.RunFor(1ms * (deadline + 5003 - scenario.GetTime()));
   EXPECT_EQ(scenario.CallPrimary({"HLEN", scenario.key}), "1");
+}
+
+TEST(FieldExpiryScenario, CountOfALostHashDoesNotIncludeExpiredFields) {
+  DamageScenario scenario("a lost hash with deadlines", {.node_count = 3});
+  const std::string key = scenario.MakeKey("cart");
+  scenario.CallPrimary({"HSET", key, "name", "text in a lost value", "reserved", "1"});
+  scenario.CallPrimary({"HEXPIRE", key, "60", "FIELDS", "1", "reserved"});
+  scenario.RunAdminCommand({"verify", "0"});
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.Crash();
+    DamageText(node, ".values", "text in a lost value");
+    node.Start();
+  }
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.CallPrimary({"HLEN", key}), "2");
+  scenario.RunFor(60s);
+  EXPECT_THAT(scenario.CallPrimary({"HLEN", key}), HasSubstr("data loss"));
 }
 
 TEST(FieldExpiryScenario, DeadlinesStayExactThroughFailoversASyncAndAMigration) {

@@ -476,6 +476,67 @@ TEST(SalvageScenario, KeyThatALogGapMayHaveDeletedFailsEveryQuestionAboutIt) {
   EXPECT_EQ(call_shard({"CLUSTER", "COUNTKEYSINSLOT", slot}), "3");
 }
 
+TEST(SalvageScenario, KeepsTheDeadlinesOfFields) {
+  constexpr int kFieldCounts[] = {4, 300};
+  const auto make_key = [](int field_count) { return fmt::format("cart{}", field_count); };
+  const std::string deadline = "3000000000000";
+  SalvageScenario scenario(
+      "field deadlines",
+      [&](DamageScenario& open) {
+        for (const int field_count : kFieldCounts) {
+          for (int index = 0; index < field_count; ++index) {
+            open.CallPrimary({"HSETEX", make_key(field_count), "PXAT", deadline, "FIELDS", "1",
+                              std::to_string(index), "1"});
+          }
+        }
+      },
+      [&](DamageScenario& open) {
+        for (const int field_count : kFieldCounts) {
+          open.CallPrimary({"HPERSIST", make_key(field_count), "FIELDS", "1", "0"});
+          open.CallPrimary({"HPEXPIRE", make_key(field_count), "3000", "FIELDS", "1", "1"});
+        }
+      });
+  EXPECT_THAT(scenario.Salvage(1).losses, testing::IsEmpty());
+  scenario.Recover("its copy on n0");
+  for (const int field_count : kFieldCounts) {
+    const std::string key = make_key(field_count);
+    EXPECT_EQ(scenario.CallPrimary({"HLEN", key}), std::to_string(field_count - 1));
+    EXPECT_THAT(scenario.CallPrimary({"HPEXPIRETIME", key, "FIELDS", "3", "0", "1", "2"}),
+                testing::MatchesRegex(R"(\[-1,? -2,? )" + deadline + "]"));
+    EXPECT_EQ(scenario.CallPrimary({"HPEXPIRE", key, "50", "FIELDS", "1", "2"}), "[1]");
+    scenario.RunFor(100ms);
+    EXPECT_EQ(scenario.CallPrimary({"HLEN", key}), std::to_string(field_count - 2));
+  }
+}
+
+TEST(SalvageScenario, GuessesHaveNoKeySpacesThatDisagree) {
+  SalvageScenario scenario("guessed key spaces", {}, [](DamageScenario& open) {
+    for (int index = 0; index < 300; ++index) {
+      open.CallPrimary({"HSET", "{g}cart", std::to_string(index), "1"});
+    }
+    open.CallPrimary({"XADD", "{g}jobs", "1", "job", "1"});
+    open.CallPrimary({"XGROUP", "CREATE", "{g}jobs", "workers", "0"});
+    open.RunAdminCommand({"verify", "0"});
+    constexpr const char* kScript =
+        "redis.call('HSET', KEYS[1], 'reserved', ARGV[1]) "
+        "redis.call('XREADGROUP', 'GROUP', 'workers', 'first', 'STREAMS', KEYS[2], '>')";
+    open.CallPrimary({"EVAL", kScript, "2", "{g}cart", "{g}jobs", "value in the gap"});
+    open.CallPrimary({"SET", "{g}padding", std::string(2 * kBlockSize, 'x')});
+    open.CallPrimary({"HEXPIRE", "{g}cart", "60", "FIELDS", "1", "reserved"});
+    // It changes the pending entry, but not its entry by consumer.
+    open.CallPrimary({"XCLAIM", "{g}jobs", "workers", "first", "0", "1"});
+  });
+  DamageText(scenario.nodes().front(), ".log", "value in the gap");
+  scenario.Salvage(1);
+  scenario.Recover("its copy on n0");
+  scenario.AcceptGuesses();
+  EXPECT_THAT(scenario.CallPrimary({"XACK", "{g}jobs", "workers", "1"}), HasSubstr(kLossError));
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.CallPrimary({"HLEN", "{g}cart"}), "300");
+  EXPECT_EQ(scenario.CallPrimary({"HSET", "{g}cart", "new", "1"}), "1");
+  scenario.RunAdminCommand({"verify", "0"});
+}
+
 TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
   SalvageScenario scenario("no directory");
   DamageDirectories(scenario.nodes().front(), ".values");
