@@ -36,6 +36,28 @@ The store finds due hashes in its scan for due keys, and reads their names. It c
 hash, so a task of the client port takes them from a queue and runs an internal command. That goes
 through admission, staging limits, keyspace events and tracking like any write.
 
+## CPU time
+
+`bench/throughput commands`, in µs of the primary's busiest thread, on a 32-core VM with a load
+average of 40 to 95. Each figure is the median of five samples, from each of two runs. Valkey 9.1 has
+two replicas and no persistence. Small is 16 fields, and large 100,000; every field has a deadline.
+
+| Command | Small | Valkey | Large, at first | Large | Valkey |
+| --- | --- | --- | --- | --- | --- |
+| HSETEX | 2.1, 3.3 | 3.4, 3.7 | 23.0, 21.6 | 8.4, 8.1 | 5.4, 5.8 |
+| HEXPIRE | 2.1, 2.1 | 2.6, 2.8 | 23.6, 22.4 | 8.4, 8.0 | 4.3, 4.6 |
+| HGETEX with EX | 2.8, 2.8 | 2.7, 3.2 | 22.9, 21.0 | 8.1, 8.2 | 4.2, 5.6 |
+| HINCRBYFLOAT | 4.5, 4.9 | 3.7, 3.4 | 19.8, 17.4 | 5.0, 6.8 | 3.0, 4.6 |
+| HTTL | 1.4, 1.2 | 1.2, 1.3 | 3.0, 2.7 | 3.3, **3.6** | 2.0, 1.7 |
+| HMGET of one field | 1.1, 1.1 | 1.1, 1.1 | 3.1, 3.1 | **3.4**, 2.8 | 1.5, 1.5 |
+| HPERSIST and HEXPIRE of one field | 3.9, 5.9 | 5.6, 5.4 | 22.3, 26.1 | **23.4, 26.2** | 6.6, 7.1 |
+
+Bold figures miss the target of twice Valkey's time. At first every write sought the earliest and
+the latest deadline by rank, which was most of its time. Both now follow from the stored bounds,
+unless a field at a bound has lost its deadline. The last row still seeks: while one field is
+persistent the key does not store the latest deadline. A read costs two lookups, of the value and of
+the deadline, although only HTTL and the writes need the second.
+
 ## Differences from Valkey
 
 Valkey accepts any word in place of FIELDS in HPERSIST and the HTTL family; pinkv requires it, as for

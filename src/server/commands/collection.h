@@ -122,11 +122,13 @@ class Collection {
   KeyInfo info_;         // With the key's own deadline, and no field deadlines.
   KeyInfo stored_info_;  // Set if the stored key has field deadlines.
   CollectionKey index_key_;
+  // Of the deadlines that the range index has gained and lost since the last Save.
+  DeadlineBounds added_deadlines_;
+  DeadlineBounds removed_deadlines_;
   bool is_key_modified_ = true;
   bool has_indexed_removals_ = false;
   bool has_indexed_writes_ = false;
   bool has_deadlines_ = false;
-  bool are_deadlines_modified_ = false;
   bool is_spillable_ = false;
   bool uses_field_order_ = false;
   std::string found_value_;

@@ -12,6 +12,10 @@ namespace {
 // It bounds the time for which one removal holds the key.
 constexpr uint64_t kMaxRemovedFieldCount = 2048;
 
+void ExtendBounds(DeadlineBounds& bounds, UnixMillis deadline) {
+  bounds = {FindEarlier(bounds.earliest, deadline), std::max(bounds.latest, deadline)};
+}
+
 }  // namespace
 
 Task<Status> Collection::OpenWithDeadlines(bool may_leave_due_fields) {
@@ -46,6 +50,9 @@ Task<Status> Collection::RemoveDueFields(bool may_leave_due_fields) {
       co_return MakeError(ErrorCode::kUnavailable, "{} expired fields of the hash await removal",
                           due_count);
     }
+    // The bounds of a salvage's guess need not match its fields, so both are read again.
+    removed_deadlines_ = {stored_info_.field_deadlines.earliest, kMaxUnixMillis};
+    has_indexed_removals_ = true;
     const auto add_field = [&](std::string_view key, std::string_view /*value*/) {
       fields.emplace_back(range::DeadlineKey::DecodeMember(key),
                           range::DeadlineKey::DecodeExpiry(key));
@@ -99,7 +106,9 @@ Status Collection::SetFieldDeadline(const CollectionMember& current, UnixMillis 
 void Collection::WriteIndexedDeadline(std::string_view name, UnixMillis old_deadline,
                                       UnixMillis new_deadline) {
   if (old_deadline == kNoExpiry && new_deadline == kNoExpiry) return;
-  has_deadlines_ = are_deadlines_modified_ = has_indexed_writes_ = true;
+  has_deadlines_ = has_indexed_writes_ = true;
+  ExtendBounds(removed_deadlines_, old_deadline);
+  ExtendBounds(added_deadlines_, new_deadline);
   KeySpaceView by_field(transaction_, index_key_, KeySpaceId::kFieldDeadlines);
   KeySpaceView by_deadline(transaction_, index_key_, KeySpaceId::kByDeadline);
   const range::FieldKey key(name);
@@ -125,10 +134,23 @@ Task<Result<DeadlineBounds>> Collection::ComputeDeadlineBounds() {
   };
   const uint64_t count = deadlines.CountKeys();
   if (count == 0) co_return bounds;
-  bounds.earliest = stored_info_.field_deadlines.earliest;
-  if (are_deadlines_modified_) CO_RETURN_IF_ERROR(co_await read_deadline(0, bounds.earliest));
+  // A seek by rank costs more than the rest of the command. A bound follows from the stored one
+  // unless a field with that deadline has lost it.
+  const FieldDeadlines& stored = stored_info_.field_deadlines;
+  const bool has_stored_bounds = !stored.empty() && stored_info_.collection == info_.collection;
+  bounds.earliest = FindEarlier(stored.earliest, added_deadlines_.earliest);
+  if (!has_stored_bounds ||
+      FindEarlier(removed_deadlines_.earliest, bounds.earliest) == removed_deadlines_.earliest) {
+    CO_RETURN_IF_ERROR(co_await read_deadline(0, bounds.earliest));
+  }
   CO_ASSIGN_OR_RETURN(const uint64_t field_count, co_await CountMembers());
-  if (count == field_count) CO_RETURN_IF_ERROR(co_await read_deadline(count - 1, bounds.latest));
+  if (count < field_count) co_return bounds;
+  bounds.latest = std::max(stored_info_.expiry, added_deadlines_.latest);
+  // The stored expiry is the last field's unless it is the key's own.
+  if (!has_stored_bounds || stored_info_.expiry == stored.key_deadline ||
+      removed_deadlines_.latest >= bounds.latest) {
+    CO_RETURN_IF_ERROR(co_await read_deadline(count - 1, bounds.latest));
+  }
   co_return bounds;
 }
 
@@ -141,12 +163,16 @@ Task<Status> Collection::SaveWithDeadlines() {
   if (bounds.earliest != kNoExpiry) info.field_deadlines = {bounds.earliest, info_.expiry};
   if (field_count == 0) {
     transaction_.DeleteIfPresent(key_);
+    // A write after Open creates the key anew.
+    info = info_ = {.type = info_.type};
+    inline_members_.Clear();
   } else if (is_key_modified_ || info != stored_info_) {
     transaction_.Put(key_, info, is_indexed() ? std::string_view() : inline_members_.encoded());
   }
   stored_info_ = info;
   has_deadlines_ = !info.field_deadlines.empty();
-  is_key_modified_ = are_deadlines_modified_ = has_indexed_writes_ = has_indexed_removals_ = false;
+  added_deadlines_ = removed_deadlines_ = {};
+  is_key_modified_ = has_indexed_writes_ = has_indexed_removals_ = false;
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 // Values of format level 5, which the store can hold but no command creates.
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "server/commands/inline_collection.h"
@@ -71,6 +72,53 @@ class Level5ValueTest : public CommandTest {
     ASSERT_TRUE(transaction.Commit());
   }
 };
+
+TEST_F(Level5ValueTest, KeyOfAHashHasTheExactBoundsOfItsFieldDeadlines) {
+  uses_format_level_5 = true;
+  SeededRandom random(1);
+  std::map<std::string, UnixMillis> fields;
+  UnixMillis key_deadline = kNoExpiry;
+  const Key key = PrepareKey(fixture.store(), SlotId{7}, "h");
+  // A single command without a time trait would have to start again, which the fixture cannot do.
+  const auto execute = [&](Request request) {
+    ASSERT_TRUE(ExecuteAll({std::move(request), {"exists", "h"}}));
+  };
+  for (int step = 0; step < 3000; ++step) {
+    const std::string first = std::to_string(random.DrawBelow(4));
+    const std::string second = std::to_string(random.DrawBelow(4));
+    const auto deadline = static_cast<UnixMillis>(3'000'000'000'000 + random.DrawBelow(6));
+    // A long value moves the hash to the range index.
+    const std::string value(random.DrawBool(0.1) ? kMaxInlineBytes : 1, 'v');
+    const std::string time = std::to_string(deadline);
+    if (random.DrawBool(0.55)) {
+      execute({"hsetex", "h", "pxat", time, "fields", "2", first, "v", second, value});
+      fields[first] = fields[second] = deadline;
+    } else if (random.DrawBool(0.2)) {
+      execute({"hset", "h", first, value});
+      fields[first] = kNoExpiry;
+    } else if (random.DrawBool(0.1)) {
+      execute({"pexpireat", "h", time});
+      key_deadline = deadline;
+    } else {
+      execute({"hdel", "h", first, second});
+      fields.erase(first);
+      fields.erase(second);
+    }
+    if (fields.empty()) key_deadline = kNoExpiry;
+    DeadlineBounds bounds;
+    bool has_persistent_field = false;
+    for (const auto& [name, expiry] : fields) {
+      bounds = {FindEarlier(bounds.earliest, expiry), std::max(bounds.latest, expiry)};
+      has_persistent_field |= expiry == kNoExpiry;
+    }
+    Transaction transaction(fixture.store(), SlotId{7}, {&key, 1}, TransactionMode::kReadOnly);
+    ASSERT_TRUE(transaction.TryBegin());
+    const KeyInfo info = transaction.Find(key).value_or(KeyInfo{});
+    ASSERT_EQ(info.field_deadlines.earliest, bounds.earliest) << "step " << step;
+    ASSERT_EQ(info.expiry, FindEarlier(key_deadline, has_persistent_field ? 0 : bounds.latest))
+        << "step " << step;
+  }
+}
 
 TEST_F(Level5ValueTest, CommandsRefuseWhatTheyCannotInterpret) {
   PutKey("list", {.type = ValueType::kList}, "\x01\x01\x01x");
