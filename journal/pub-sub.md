@@ -51,3 +51,9 @@ PUBLISH waits for the earlier replies if any has a barrier, and otherwise for no
 SUBSCRIBE within MULTI is refused. An EXEC can restart or be refused after its commands have run, and
 a RESP2 client would then get messages that it does not expect. Valkey accepts it, but its reply to
 several channels does not even fit the array of EXEC.
+
+## CPU time
+
+In `bench/throughput commands` on a busy 32-core VM, a PUBLISH without subscribers took 0.43 and
+0.49 µs for 64 bytes, and 27 and 32 µs for 64 KiB. Valkey 9.1 with two replicas, which sends each
+message to every node, took 3.7 µs, and 163 and 182 µs. Delivery to subscribers was not timed.

@@ -2,7 +2,9 @@
 
 import re
 import subprocess
+import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -202,6 +204,21 @@ def test_a_message_follows_those_of_the_client_s_earlier_transaction(shared_clus
     script = "for index = 1, 20000 do redis.call('publish', 'sequence', index) end"
     connect(address).execute_pipeline([("eval", script, 1, "a"), ("publish", "sequence", "end")])
     assert len(read_events_until(subscriber, "end")) == 20000
+
+
+def test_messages_that_await_a_stalled_commit_take_bounded_memory(start_cluster, connect):
+    cluster = start_cluster(shard_count=1)
+    primary = cluster.get_primary(0)
+    publisher = connect(primary["address"])
+    for copy in cluster.get_copies(0, "replica"):
+        cluster.pause_node(copy["node"])
+    script = "for _ = 1, 16 do redis.call('publish', 'c', string.rep('x', 2^20)) end"
+    for _ in range(60):
+        publisher.send_command("eval", script, 1, "key")
+    # Without a limit the node reaches 1 GB within this time, unless the machine is slow.
+    time.sleep(3)
+    status = Path(f"/proc/{cluster.get_pid(primary['node'])}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 500_000
 
 
 def test_a_subscriber_that_does_not_read_is_disconnected(cluster, connect):

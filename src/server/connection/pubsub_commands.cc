@@ -178,9 +178,10 @@ Task<Status> HandlePublish(ServerRequest& request) {
     co_return {};
   }
   const size_t size_bytes = message.CountBytes();
-  transaction->AddEffect(
-      [&broker, message = std::move(message)] mutable { broker.Publish(std::move(message)); },
-      size_bytes);
+  transaction->AddEffect([&broker, message = std::move(message),
+                          charge = session.port.executor.effects().ChargeMessage(
+                              size_bytes)] mutable { broker.Publish(std::move(message)); },
+                         size_bytes);
   co_return {};
 }
 

@@ -4,10 +4,13 @@
 // learn the outcome, as after a failure of its store, the effect is dropped.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <list>
 #include <optional>
 #include <vector>
 
+#include "base/units.h"
 #include "runtime/async/synchronization.h"
 #include "server/execution/served_copy.h"
 #include "storage/store/commit_effect.h"
@@ -26,7 +29,18 @@ class EffectQueue {
   Task<> WaitForCommittedEffects();
   bool empty() const { return entries_.empty(); }
 
+  // The effect that holds a message owns the result, which ends the charge.
+  auto ChargeMessage(uint64_t size_bytes) {
+    message_bytes_ += size_bytes;
+    return absl::Cleanup([this, size_bytes] { message_bytes_ -= size_bytes; });
+  }
+  // While true, no transaction with effects may commit. Messages are not in the log, so nothing
+  // else bounds them while commits stall.
+  bool IsFull() const { return !entries_.empty() && message_bytes_ > kMaxMessageBytes; }
+
  private:
+  static constexpr uint64_t kMaxMessageBytes = 128 * kMiB;
+
   struct Entry {
     std::vector<CommitEffect> effects;
     std::optional<ReplyBarrier> barrier;
@@ -37,6 +51,7 @@ class EffectQueue {
   Task<> ReleaseEntries();
 
   ServedCopy* const copy_;
+  uint64_t message_bytes_ = 0;  // Of running transactions too.
   std::list<Entry> entries_;
   uint64_t released_count_ = 0;  // Of entries, including the dropped ones.
   Notifier released_;

@@ -218,6 +218,9 @@ Result<ReplyCondition> RequestExecutor::CommitTransaction(ClientState& client,
       [[unlikely]] {
     return MakeError(ErrorCode::kUnavailable, "an earlier read of the pipeline is unconfirmed");
   }
+  if (transaction.has_effects() && effects_.IsFull()) [[unlikely]] {
+    return MakeError(ErrorCode::kUnavailable, "too many messages await their commit");
+  }
   const uint64_t clock_round = transaction.NeedsClockCheck() ? replicator.RequestClockRound() : 0;
   ASSIGN_OR_RETURN(const TransactionOutcome outcome, transaction.Commit(clock_round));
   client.routing.deadline = kNoDeadline;
