@@ -295,7 +295,7 @@ def test_commands_of_spring_indexed_sessions(cluster, connect):
 @pytest.mark.parametrize("prefix", ["", "s"])
 def test_commands_of_the_redisson_lock(shared_cluster, prefix):
     """A waiter subscribes, and the script of the unlock publishes to it."""
-    name = f"{prefix}stock"
+    name = f"{prefix}redisson-lock"
     channel = f"redisson_lock__channel:{{{name}}}"
     lock = """
         local is_free = redis.call('exists', KEYS[1]) == 0
