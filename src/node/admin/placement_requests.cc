@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -20,10 +21,17 @@ namespace {
 
 // A new primary, or one whose slots have changed, has a measurement by then.
 constexpr Duration kMaxMeasurementDelay = 3 * SlotLoadMeter::kInterval;
+constexpr double kMinSignificantLoad = 500;
+// A load that has fallen below this fraction of its mean, such as a bulk load, no longer counts.
+constexpr double kEndedLoadFraction = 0.25;
 constexpr size_t kMaxConcurrentMeasurements = 512;
 // It spans a failover, and is shorter than the timeout of the command line.
 constexpr Duration kSlotLoadTimeout = 10s;
 constexpr Duration kSlotLoadRetryDelay = 100ms;
+
+double SumElements(const std::vector<double>& loads) {
+  return std::reduce(loads.begin(), loads.end());
+}
 
 std::optional<Member> FindPrimary(const ClusterView& view, ShardId id) {
   if (!view.shards.contains(id)) return std::nullopt;
@@ -144,9 +152,17 @@ Task<Result<std::string>> MeasureSlotLoads(Runtime& runtime, const ServedCopy& c
          (meter.interval_count() == 0 || meter.slots() != copy.store.owned_slots())) {
     co_await runtime.Sleep(kSlotLoadRetryDelay);
   }
+  // The last interval then lies after the request, and shows whether the load has ended.
+  if (SumElements(meter.ComputeMeanLoads()) >= kMinSignificantLoad) {
+    co_await runtime.Sleep(2 * SlotLoadMeter::kInterval);
+  }
   const std::vector<uint64_t> slot_bytes =
       co_await MeasureSlotBytes(runtime, copy.store.leases().current_checkpoint().files);
-  const std::vector<double> slot_loads = meter.ComputeMeanLoads();
+  std::vector<double> slot_loads = meter.ComputeMeanLoads();
+  if (std::vector<double> last_loads = meter.ComputeMeanLoads(1);
+      SumElements(last_loads) < kEndedLoadFraction * SumElements(slot_loads)) {
+    slot_loads = std::move(last_loads);
+  }
   std::vector<SlotLoad> loads;
   // Most slots may have a load below 1, so each passes its fraction on to the next.
   double fraction = 0;

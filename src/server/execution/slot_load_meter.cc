@@ -22,8 +22,8 @@ constexpr size_t kGroupCount = 32;
 constexpr size_t kIntervalsPerWindow = 3;
 constexpr double kMinSteadyShare = 0.5;
 // The mean load in this many intervals at each end is at least that fraction of the overall mean.
-constexpr size_t kEdgeIntervalCount = 6;
-constexpr double kMinEdgeLoadFraction = 0.6;
+constexpr size_t kEdgeIntervalCount = 3;
+constexpr double kMinEdgeLoadFraction = 0.5;
 
 double CountExtraRequests(Duration execution_time) {
   return 1.0 * std::max(execution_time - kOrdinaryExecutionTime, Duration{}) / kCpuTimePerRequest;

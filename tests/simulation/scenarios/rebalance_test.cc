@@ -28,6 +28,26 @@ TEST(RebalanceScenario, ImportedSlotsHaveTheirWeightBeforeTheNextCheckpoint) {
   EXPECT_THAT(PlanRebalance(scenario).slot_moves, testing::IsEmpty());
 }
 
+TEST(RebalanceScenario, LoadCountsOnlyWhileItLasts) {
+  Scenario scenario("ended load", {.node_count = 3, .shard_count = 2});
+  bool is_loaded = true;
+  const auto add_load = [&]() -> Task<> {
+    while (is_loaded) {
+      for (uint16_t slot = 0; slot < 100; ++slot) {
+        scenario.GetPrimaryNode({0}).FindCopy({0})->slot_loads.AddRequest(
+            {.slot = {slot}, .weight = 50});
+      }
+      co_await scenario.client_machine().Sleep(100ms);
+    }
+  };
+  TaskScope scope(scenario.client_machine());
+  scope.Spawn(add_load());
+  scenario.RunFor(10s);
+  EXPECT_THAT(PlanRebalance(scenario).slot_moves, testing::Not(testing::IsEmpty()));
+  is_loaded = false;
+  EXPECT_THAT(PlanRebalance(scenario).slot_moves, testing::IsEmpty());
+}
+
 TEST(RebalanceScenario, FailoverKeepsTheOtherPrimaryOfItsTarget) {
   ClusterOptions options{.node_count = 3, .shard_count = 3};
   options.node.primary_spread_delay = 25s;

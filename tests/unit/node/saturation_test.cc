@@ -60,10 +60,10 @@ TEST(SlotLoadMeterTest, OnlyAHotSpotThatStaysIsSteady) {
   }
 }
 
-TEST(SlotLoadMeterTest, ShortSurgeOnTheSameSlotsIsNotSteady) {
+TEST(SlotLoadMeterTest, SurgeOfNineteenSecondsOnTheSameSlotsIsNotSteady) {
   SlotLoadMeter meter;
   for (int second = 0; second < 60; ++second) {
-    meter.AddRequest({.weight = second >= 24 && second < 39 ? 100'000U : 10'000U});
+    meter.AddRequest({.weight = second >= 24 && second < 43 ? 100'000U : 10'000U});
     meter.EndInterval(1s, 0s, 1);
     const std::vector<double> loads = meter.ComputeMeanLoads();
     // A relief needs twice the load of another shard.

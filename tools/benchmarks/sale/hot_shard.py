@@ -52,8 +52,8 @@ def _start_load(
         *data_flags,
         f"--rate={round(rates[0])}",
         f"--phase-rates={','.join(str(round(rate)) for rate in rates[1:])}",
-        "--clients=multiplexing",
-        "--connections=8",
+        "--connections=32",
+        "--pipeline=64",
         "--refusal-delay=100ms",
         "--batch-interval=1ms",
         "--timeout=1s",
@@ -87,7 +87,7 @@ def _evaluate_relief(report: JsonObject, hot_rate: float, reliefs: list[JsonObje
         results.gates.append(
             Gate(
                 f"{quantile} is at most {limit_ms} after {_RELIEF_SECONDS} s",
-                latency_ms <= limit_ms,
+                0 < latency_ms <= limit_ms,
                 f"{latency_ms:.1f}; {_get_latency_ms(even_phase, quantile):.1f} under even load",
             )
         )
