@@ -33,10 +33,13 @@ A hot spot of 15 s must move nothing, and the relief must end within 60 s. That 
 | --- | --- |
 | Saturated in 20 of 24 s | A hot spot that moves to another shard |
 | Each of 32 slot groups counts with its least share in eight windows of 3 s, and the sum is at least a half | One that moves within the shard. Comparing only the first and the last window would miss one that alternates between two places. |
-| The first and the last 6 s each have 60% of the mean load | One that has ended |
+| The first and the last 3 s each have half the mean load | One that has ended |
 
 **The third test was missing at first.** In the first run on processes, 13 s of a closed loop were followed by an even load. The node stayed `overloaded` for 18 s more, the mean over 24 s still
-had the surge, and 65% of the shard's slots moved.
+had the surge, and 65% of the shard's slots moved. The first form of the test, 60% in 6 s, still passed a surge of 17 s, which a hot spot with its backlog reached. The present one needs 20 s.
+
+The mean also broke `rebalance`. Right after a bulk load it weighed that load, and left equal keys 24% from the mean; the reproduction of bug 111 showed it. A measurement now waits
+2 s, and takes the last second if that has under a quarter of the mean. And at 500 requests per second, cold CPU caches made a small leaderboard outweigh a shard, so the load counts fully only from 10,000 per shard.
 
 The primary writes two fields to its placement, at most every 5 s, and only when they change. The coordinator then measures the hot shards and eight candidates for each, not the cluster.
 

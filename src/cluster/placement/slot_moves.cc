@@ -194,6 +194,8 @@ std::vector<std::optional<ShardId>> FindSlotDestinations(const ClusterView& view
       for (const SlotId slot : operation.slots.ToVector())
         destinations[slot.value] = operation.shard;
     }
+    // A repeated removal stays queued behind the first, which would wait for its moves for ever.
+    if (operation.state != OperationState::kRunning) continue;
     for (const SlotMove& move : operation.slot_moves) {
       if (!IsUnstarted(move) || HasLostTarget(view, move, leaving_shards)) continue;
       for (const SlotId slot : move.slots.ToVector()) {

@@ -59,8 +59,7 @@ struct PortCounters {
 
 PortCounters ReadCounters(const ClientPort& port) {
   const CopyActivity activity = DescribeCopyActivity(port);
-  const auto refusal_index = std::ranges::find(kErrorCodes, "TRYAGAIN") - kErrorCodes.begin();
-  return {port.request_count, activity.request_count, activity.error_counts[refusal_index],
+  return {port.request_count, activity.request_count, port.context.copy->overload_refusal_count,
           activity.latencies, port.request_group.yielded_time()};
 }
 

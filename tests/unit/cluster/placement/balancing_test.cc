@@ -251,6 +251,20 @@ TEST_F(BalancingTest, AHotSlotStaysAndGetsItsShardForItself) {
   EXPECT_TRUE(BalanceSlots(view_, GroupByOwner(loads)).empty());
 }
 
+TEST_F(BalancingTest, RemovalPlansTheSlotsOfItsQueuedDuplicate) {
+  CreateCluster(3, 2);
+  const OperationRecord removal{.id = {1}, .type = OperationType::kRemoveShard};
+  const ShardLoads loads = GroupByOwner(GenerateLoads());
+  OperationRecord duplicate = AddFirstPlan(view_, loads, removal).value();
+  duplicate.id = {2};
+  view_.operations[duplicate.id].record = duplicate;
+  view_.operations[removal.id].record = removal;
+  view_.operations[removal.id].record.state = OperationState::kRunning;
+  ASSERT_EQ(ListShardsToMeasure(view_).size(), 2);
+  ApplyWrites(PlanRevisions(view_, {.loads = loads}).at(0).transaction.writes);
+  EXPECT_EQ(view_.operations.at(removal.id).record.slot_moves, duplicate.slot_moves);
+}
+
 TEST_F(BalancingTest, RepairAvoidsNodesWithoutMemoryAndWaitsIfAllLackIt) {
   CreateCluster(6, 8);
   for (auto& [name, node] : view_.nodes) node.record.max_copy_count = 4;
