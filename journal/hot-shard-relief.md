@@ -47,3 +47,23 @@ The primary writes two fields to its placement, at most every 5 s, and only when
 
 The source keeps the mean of itself and its receivers, but at least a quarter. With 240 shards the mean alone would move 90% of the data; a quarter leaves room for a demand of 3.5 times the capacity
 without a second round, which would cost another 24 s. A receiver takes at most 4 GiB, one run of a migration, so a 150 GB shard is relieved in rounds of 32 GiB that each start from a new measurement.
+
+## Measured
+
+`bench/sale --scenarios hot-shard`, one run each, on a machine with a load average of 70 to 110 on 32 cores. Each node had half a core. The p99 under even load was 23 to 56 ms, so no run could meet the gates.
+
+| Version | Hot shard | Relief, after the start of the steady load | Answered before, and after 60 s |
+| --- | --- | --- | --- |
+| Edges of 6 s | 600 MB | It started during a hot spot of 15 s, and took 28 s | 83%, 78% |
+| Edges of 3 s, before admission control, multiplexing clients | 300 MB | The clients collapsed for good, so the shard stayed saturated. It took 11 s. | 0%, 0% |
+| The same with pooled clients | 250 MB | 41 to 55 s | 52%, 99% |
+| With admission control | 250 MB | None: the shard never counted as saturated | 65%, 57% |
+| A median of 10 ms counts from a load of 25,000 | 250 MB | 26 to 40 s, and a small one at 61 s | 76%, 99.9% |
+
+**The symptoms had a gap.** Under a CPU quota the thread is never 90% busy. The clients kept their backlog to themselves, so nothing was refused, and the median inside the server was 13 to 17 ms. The lower
+threshold covers that case, but not clients with still fewer requests in flight. The share of wall time in which the loop is not idle would cover it; the runtime does not expose that yet.
+
+Not measured: 1 GB on a quiet machine, and throttled links. Two changes are untried. A relief could export to all eight receivers at once instead of four. And its transfers are paced like any planned move, so
+they may sink to the floor of 6 MB/s per node; the share of a repair would prevent that, at the expense of the exporters' other shards.
+
+In the simulator, a shard whose link is asked for 1.6 times its bandwidth is relieved by one operation, and its median latency is below 10 ms after 60 s.

@@ -58,3 +58,19 @@ chooses the exporters, since the importers would all have taken the same replica
 A flag as for the disk would have to leave room for the two copies that may arrive at once, and would then block a repair that fits. So a node publishes how many copies
 of its mean index size fit, once that is fewer than four more. The count is absolute, so a late publication cannot admit one too many. A node without copies
 has no mean and no limit.
+
+## Measured
+
+`bench/sale --scenarios resize` on a busy machine: 9 nodes, 12 shards of 50 MB, 2.5 MB/s per node.
+
+| | Requests/s | Received | Least | Time | Of the changed nodes' bandwidth |
+| --- | --- | --- | --- | --- | --- |
+| Growth by a third | 3,000 | 617 MB | 658 MB | 92 s | 89% |
+| Back, with `--drain` | 3,000 | 623 MB | 747 MB | 33 s | 84% |
+| Growth | 6,000 | 620 MB | | 88 s | 94% |
+| Back | 6,000 | 646 MB | | 36 s | 81% |
+
+The least bytes are file sizes, with their garbage, so the ratios are below 1. The first version of the benchmark used `disk_bytes`, which includes the log, and could not have failed. Bytes of failed
+attempts are not counted. The simulator counts keys instead: a growth moves at most 1.1 times a quarter of them, and a shrink exactly those of the removed shards.
+
+**A wrong guess** was to count the moves of queued operations as planned. A repeated removal stays queued behind the first, which then left a slot to it and waited for ever. A random seed found it.

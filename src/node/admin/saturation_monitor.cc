@@ -20,6 +20,8 @@ constexpr uint64_t kMinCpuBoundLoad = 25'000;
 constexpr double kMaxThreadUtilization = 0.9;
 constexpr double kMaxRefusedShare = 0.01;
 constexpr Duration kMaxMedianLatency = 20ms;
+// At kMinCpuBoundLoad. A thread under a CPU quota, or beside other processes, never looks busy.
+constexpr Duration kMaxCpuBoundMedianLatency = 10ms;
 
 constexpr size_t kRecentSampleCount = 5;
 constexpr size_t kMinRecentSaturatedCount = 4;
@@ -42,7 +44,8 @@ std::string FindCause(const SaturationSample& sample) {
   if (sample.thread_utilization >= kMaxThreadUtilization && sample.load >= kMinCpuBoundLoad) {
     return fmt::format("its thread is {:.0f}% busy", 100 * sample.thread_utilization);
   }
-  if (sample.median_latency >= kMaxMedianLatency) {
+  if (sample.median_latency >=
+      (sample.load >= kMinCpuBoundLoad ? kMaxCpuBoundMedianLatency : kMaxMedianLatency)) {
     return fmt::format("its median latency is {} ms", sample.median_latency / 1ms);
   }
   return sample.is_node_overloaded ? "its node is overloaded" : "";
