@@ -144,3 +144,16 @@ fewer, seed 3 still stalled, because the batches never arrived.
 cannot tell whether the fix makes such a minimum more frequent. The test with 1.4 times the data no
 longer shows the bug with its own seeds, and it does not check that the syncs finish. A seeding
 voter on a marked node may still wait for log in the same way; no run showed that.
+
+## Sixth fix
+
+The run that fell to 224 KiB, and another that the first change brought up, were traced with each
+copy's log at every probe.
+
+| Cause | Fix |
+| --- | --- |
+| Two learners had each accepted about 600 KiB of log that was not written yet. Their reservations ended with the next message or with the stream, and compactions took that space. | A reservation shrinks only as the log is written, and the stream ends after it |
+| A sync left room for the backlogs of all copies but the largest. That one, of 1,348 KiB, then left 43 KiB during its checkpoint. | It leaves that backlog and four segments, if this is more than six segments |
+
+With the first fix alone, 1 of 20 seeds of `LearnersThatCatchUp...` failed. With both, that test and
+the two others of tight disks pass with seeds 1 to 20.

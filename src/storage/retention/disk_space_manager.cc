@@ -54,7 +54,9 @@ uint64_t DiskSpace::ComputeSpareBytes(SpacePriority priority, uint64_t byte_coun
     case SpacePriority::kSync:
       // The logs of concurrent syncs are released only by checkpoints that first copy them. If none
       // of those fits, no copy can free any space.
-      return kSyncSpareSegmentCount * segment_size_bytes + demand.backlog_bytes;
+      return std::max(kSyncSpareSegmentCount * segment_size_bytes,
+                      kReservedSegmentCount * segment_size_bytes + max_backlog_bytes) +
+             demand.backlog_bytes;
     case SpacePriority::kImport:
       return std::max(kLogSpareSegmentCount * segment_size_bytes,
                       ComputeReserveAfterGrowth(byte_count));
@@ -259,6 +261,7 @@ DiskSpace DiskSpaceManager::BuildSpace() const {
           .leased_bytes = lease_budget_.GetRevocableBytes(),
           .reserved_bytes = reserved_bytes_,
           .demand = node,
+          .max_backlog_bytes = max_backlog_bytes,
           .copy_count = lease_budget_.CountOpenCopies(),
           .segment_size_bytes = segment_size_bytes_};
 }

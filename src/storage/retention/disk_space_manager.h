@@ -67,7 +67,8 @@ struct DiskSpace {
   uint64_t leased_bytes = 0;    // On open copies, whose leases can be revoked.
   uint64_t reserved_bytes = 0;  // By DiskReservations. They are part of the available bytes.
   DiskDemand demand;
-  size_t copy_count = 0;  // Open, or about to be opened.
+  uint64_t max_backlog_bytes = 0;  // The one that `demand.backlog_bytes` omits.
+  size_t copy_count = 0;           // Open, or about to be opened.
   uint64_t segment_size_bytes = 0;
 };
 
