@@ -105,3 +105,10 @@ A target may get as much load as the upper quartile of the healthy nodes. With t
 beside a hot shard's would get three primaries, which a throttled disk does not carry. Some VMs were
 slow for a minute and others for the whole run, so the flag needs about 15 s to rise and two minutes to
 clear. A sync takes a starved source last, because one had held a replacement up for 60 s.
+
+**The first version was wrong for a cluster without spare capacity.** On 60 VMs it emptied most of 15
+starved nodes, and the 90th percentile of the shards' p99 was 35 ms. Then the disks were throttled,
+which needs the read IOPS of every node. Two healthy nodes with two and three primaries fell 10 to 20 s
+behind, and nothing could move back. Primaries now leave only while at most a tenth of the other nodes
+are overloaded, and may return above a quarter. At 180 nodes those shares were 1% unthrottled and about
+a third throttled. This correction has only a unit test; it has not run on VMs.

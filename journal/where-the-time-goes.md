@@ -72,3 +72,6 @@ The machines were not busy, so there is no point in giving each less to do.
 
 3. On 13 servers, throttled and not: does the new link controller shorten moves on a real network,
    and what does it cost the clients? Loopback has neither the noise nor the gradual queue of a VM's link.
+4. On 60 servers, which is about the least that has several slow machines and room for their
+   primaries: does the tail of the requests shrink, and do repairs spread over the nodes?
+5. On the same 60: do primaries return to starved machines when throttled disks need them?

@@ -170,9 +170,13 @@ void PrimaryLoadGraph::ApplyMove(const Move& move) {
   nodes_[move.target_index].shard_indexes.push_back(move.shard_index);
 }
 
-bool AcceptsPrimaries(const NodeRecord& node) {
+bool CanServePrimaries(const NodeRecord& node) {
   return !node.is_retired && !node.is_down && !node.is_stopping && !node.is_disk_full &&
-         !node.is_disk_failed && !node.is_overloaded && !node.is_cpu_starved;
+         !node.is_disk_failed && !node.is_overloaded;
+}
+
+bool AcceptsPrimaries(const NodeRecord& node) {
+  return CanServePrimaries(node) && !node.is_cpu_starved;
 }
 
 std::string FindPreferredSuccessor(const ClusterView& view, ShardId shard) {

@@ -66,6 +66,8 @@ class PrimaryLoadGraph {
 
 // False if a flag of the node speaks against giving it a primary.
 bool AcceptsPrimaries(const NodeRecord& node);
+// The same, but true for a node that is only starved of CPU.
+bool CanServePrimaries(const NodeRecord& node);
 
 // The node that should succeed the primary of `shard` if the primary's node fails or stops. The
 // successors of that node's primaries are chosen together. Empty if there is no other placed voter.

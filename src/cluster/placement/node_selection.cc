@@ -75,7 +75,8 @@ std::optional<std::string> NodeSelector::SelectRepairNode(
   const auto estimate_duration = [&](const NodeRecord& node) {
     const auto entry = download_counts.find(node.name);
     const size_t download_count = 1 + (entry == download_counts.end() ? 0 : entry->second);
-    return download_count * (node.is_overloaded ? kOverloadedDownloadDuration : kDownloadDuration);
+    return download_count * (node.is_overloaded || node.is_cpu_starved ? kOverloadedDownloadDuration
+                                                                       : kDownloadDuration);
   };
   return SelectBestNode(peers, {}, /*is_repair=*/true, estimate_duration);
 }

@@ -32,6 +32,21 @@ constexpr Duration kRecoveryTime = 60s;
 constexpr Duration kMinOverloadTime = 20s;
 // Another node with this percentage of a node's load is comparable to it.
 constexpr int64_t kComparableLoadPercent = 80;
+// A starved node is slow, but its primaries would fall behind on saturated ones. They leave while
+// at most the first percentage of the other nodes is overloaded, and may return above the second.
+constexpr size_t kMaxEvacuationOverloadPercent = 10;
+constexpr size_t kMinReturnOverloadPercent = 25;
+
+size_t ComputeOverloadPercent(const ClusterView& view) {
+  size_t node_count = 0;
+  size_t overloaded_count = 0;
+  for (const auto& [name, node] : view.nodes) {
+    if (node.record.is_cpu_starved || node.record.is_retired || node.record.is_down) continue;
+    ++node_count;
+    overloaded_count += size_t{node.record.is_overloaded};
+  }
+  return node_count == 0 ? 100 : 100 * overloaded_count / node_count;
+}
 
 using Move = PrimaryLoadGraph::Move;
 
@@ -42,6 +57,7 @@ class PrimarySpreader {
         view_(inputs.view),
         history_(inputs.history),
         graph_(view_),
+        overload_percent_(ComputeOverloadPercent(view_)),
         is_moving_(graph_.shards().size()),
         is_busy_(graph_.nodes().size()) {}
 
@@ -106,18 +122,26 @@ class PrimarySpreader {
       const auto& request = view_.placements.at(shard.id).record.primary_request;
       if (!request || request->epoch != shard.epoch || !shard.HasVoterOn(request->node)) continue;
       const std::optional<size_t> target = graph_.FindNode(request->node);
-      if (target && AcceptsPrimaries(*graph_.nodes()[*target].record)) ApplyMove({index, *target});
+      if (target && MayGetPrimaries(*graph_.nodes()[*target].record)) ApplyMove({index, *target});
     }
   }
 
   bool IsPossible(const Move& move) const {
     return !is_moving_[move.shard_index] && !is_busy_[move.target_index] &&
-           AcceptsPrimaries(*GetTarget(move).record);
+           MayGetPrimaries(*GetTarget(move).record);
+  }
+
+  bool MayGetPrimaries(const NodeRecord& node) const {
+    return overload_percent_ > kMinReturnOverloadPercent ? CanServePrimaries(node)
+                                                         : AcceptsPrimaries(node);
   }
 
   // A target may get about as much load as many healthy nodes already carry.
   std::vector<Move> FindMovesOffStarvedNode(size_t source) const {
-    if (history_ == nullptr || !graph_.nodes()[source].record->is_cpu_starved) return {};
+    if (history_ == nullptr || !graph_.nodes()[source].record->is_cpu_starved ||
+        overload_percent_ > kMaxEvacuationOverloadPercent) {
+      return {};
+    }
     std::vector<int64_t> loads;
     for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
       if (AcceptsPrimaries(*node.record)) loads.push_back(node.load);
@@ -215,6 +239,7 @@ class PrimarySpreader {
   const ClusterView& view_;
   const PrimaryHistory* history_;  // May be null.
   PrimaryLoadGraph graph_;
+  size_t overload_percent_;
   std::vector<bool> is_moving_;  // By shard index.
   std::vector<bool> is_busy_;    // By node index.
 };

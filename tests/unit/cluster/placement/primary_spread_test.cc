@@ -152,6 +152,19 @@ TEST_F(PrimarySpreadTest, StarvedNodeKeepsAPrimaryThatWouldOverloadItsTarget) {
   EXPECT_THAT(MovePrimaries(), IsEmpty());
 }
 
+TEST_F(PrimarySpreadTest, StarvedNodeIsUsedWhileManyOthersAreOverloaded) {
+  CreateShards({"abc", "bac", "cab", "cab", "dab", "dab", "eab", "fab"});
+  GetNode("a").is_cpu_starved = GetNode("c").is_overloaded = true;
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  GetNode("c").is_overloaded = false;
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
+  GetNode("c").is_overloaded = true;
+  AdvanceTime(1min);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  GetNode("d").is_overloaded = true;
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>a"));
+}
+
 TEST_F(PrimarySpreadTest, NoiseInTheLoadsMovesNothing) {
   CreateShards({"abc", "edf", "cae", "bdf", "fab", "dce", "afe", "bdc"});
   std::mt19937 random(1);
