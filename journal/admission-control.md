@@ -100,3 +100,24 @@ a scheduling group instead, and a handshake is skipped if its client has closed.
 
 ## Results
 
+[docs/overload.md](../docs/overload.md#measurements) has the figures. With stock clients, each failed
+request took 1.0 to 1.2 attempts. The first 1.5 s of a surge are mostly lost: the disk's queue grows
+past the timeout before the overload is recognized. A pipeline also waits for the slowest of three
+disks, while the prediction is for their sum. The cost on the hot path was not measured.
+
+## A saturated CPU is not solved
+
+| Step | Result at 3.5×, on a quarter of a core |
+| --- | --- |
+| One limit of 100 ms | Serial clients: 6%. Refusing one costs about half as much as serving it, and 5,000 of them came back every 260 ms. Pipelines: about 4%, and none for 8 s after the surge. |
+| Waiting clients are refused at 600 ms and answered at 850 ms; the time in the listener's backlog counts; a closed connection's old input is dropped | 25% and 6%. The serial run also hit the memory limit of connections. The backlog held only clients that had left. |
+| A backlog of 128 while its wait exceeds 500 ms | Not measured alone |
+
+The load of bug 335 has 3,200 connections that send one request per packet. It kept 2 to 25%, and
+about 13% in the last run. In its profile `recv` takes 25% of the process, half of that for the ACKs,
+and the requests' tasks 22%: a socket is read for every packet, even while its connection waits in the
+scheduler's queue. The next step is to leave that input in the kernel until the connection's turn.
+`InputTimer` would then have to count arrivals instead of reads.
+
+A first version also kept refusing after that surge, for at least 20 s. The idle buffers of the
+connections counted as exhausted memory, which refusals do not free. Only busy connections count now.

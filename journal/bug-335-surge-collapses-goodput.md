@@ -9,4 +9,6 @@ that timed out on one held key used up all 10,000 connections, and their writes 
 
 **Fix.** [Admission control](admission-control.md).
 
+**Still open.** A shard whose CPU is the limit, under thousands of connections: see the end of that entry.
+
 **Tests.** `OverloadTest`, `OverloadDetectorTest` and `bench/sale`.

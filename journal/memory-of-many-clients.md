@@ -11,7 +11,7 @@ Buffers below 64 KiB were neither charged nor refused, so enough connections too
 | Memory | Bound now |
 | --- | --- |
 | The connection itself | 8 KiB each, or 32 KiB with TLS, within a third of what the indexes leave. Further clients are refused, except administrators. Both sizes are estimates. |
-| Unsent replies below 64 KiB, and their queue entries | An eighth of that remainder |
+| Unsent replies below 64 KiB, and their queue entries | A twelfth of that remainder |
 | Values that are loaded ahead, 32 for each connection | 2,048 loads per copy |
 | Values of up to 1 MiB that commands read | 8 MiB per copy, in arrival order |
 
@@ -36,7 +36,7 @@ limit requests are refused as in any overload.
 
 Fixed fractions looked sufficient, and were for a node with empty caches. With full ones, 5,000
 clients that read cold values of 60 KB took it to 284 MiB: the caches shrink only every 100 ms. Each
-balancing step now grants the clients half of the distance between the resident size and `memory`,
+balancing step now grants the clients a quarter of the distance between the resident size and `memory`,
 and a port with many small buffers refuses requests beyond that grant.
 
 ## Tests

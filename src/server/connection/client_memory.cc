@@ -35,20 +35,20 @@ void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters) {
       ComputeClientMemoryLimit(memory_bytes, counters.open_connection_count));
   counters.write_memory.set_limit_bytes(std::max(kMinWriteMemoryBytes, memory_bytes / 8));
   counters.small_buffer_memory.set_limit_bytes(
-      std::max(kMinSmallBufferMemoryBytes, free_bytes / 8));
+      std::max(kMinSmallBufferMemoryBytes, free_bytes / 12));
   counters.connection_memory.set_limit_bytes(std::max(kMinConnectionMemoryBytes, free_bytes / 3));
 }
 
-// The resident size shows the memory of the connections themselves, which changes slowly.
 uint64_t SumClientMemory(const NodeCounters& counters) {
-  return counters.client_memory.used_bytes() + counters.small_buffer_memory.used_bytes();
+  return counters.client_memory.used_bytes() + counters.small_buffer_memory.used_bytes() +
+         counters.connection_memory.used_bytes();
 }
 
 // A reply is in two buffers for a moment, and leaves free heap memory behind.
 void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes) {
   const uint64_t headroom_bytes = SubtractSaturating(node.memory_limit_bytes, resident_bytes);
   counters.granted_client_bytes =
-      SumClientMemory(counters) + std::max(headroom_bytes / 2, kMinGrantBytes);
+      SumClientMemory(counters) + std::max(headroom_bytes / 4, kMinGrantBytes);
 }
 
 uint64_t EstimateConnectionBytes(bool uses_tls) { return uses_tls ? 32 * kKiB : 8 * kKiB; }

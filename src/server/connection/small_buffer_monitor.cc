@@ -36,10 +36,13 @@ SmallBufferMonitor::SmallBufferMonitor(ClientPort& port, Executor& executor, Mem
 void SmallBufferMonitor::MeasureConnections() {
   const MemoryQuota& quota = reservation_.quota();
   uint64_t size_bytes = 0;
+  uint64_t busy_bytes = 0;
   if (port_.sessions.size() >= kMinConnectionCount) {
     const bool releases_buffers = is_exhausted_ || IsAbove(quota, 50);
     for (const auto& [id, session] : port_.sessions) {
-      size_bytes += MeasureSession(*session, releases_buffers);
+      const uint64_t session_bytes = MeasureSession(*session, releases_buffers);
+      size_bytes += session_bytes;
+      if (session->batch_bytes > 0 || !session->replies.IsIdle()) busy_bytes += session_bytes;
     }
   }
   reservation_.Resize(size_bytes);
@@ -47,8 +50,9 @@ void SmallBufferMonitor::MeasureConnections() {
   const NodeCounters& counters = port_.context.counters;
   const uint64_t granted_bytes = counters.granted_client_bytes;
   const uint64_t unused_bytes = granted_bytes - std::min(granted_bytes, SumClientMemory(counters));
-  // A few large buffers have limits of their own, and must not make the other clients fail.
-  is_exhausted_ = size_bytes > 0 && IsAbove(quota, unused_bytes == 0 ? kMinExhaustedPercent : 100);
+  // Refusals free neither idle buffers nor a few large ones, which have limits of their own.
+  is_exhausted_ = busy_bytes > quota.limit_bytes() / 100 * kMinExhaustedPercent &&
+                  (unused_bytes == 0 || IsAbove(quota, 100));
   allowance_bytes_ = static_cast<int64_t>(
       std::min(quota.limit_bytes() / kAllowanceDivisor, unused_bytes / 2 + kMinAllowanceBytes));
   measured_.NotifyAll();

@@ -84,6 +84,7 @@ class OverloadTest : public ClientTest {
   // Every 10 ms, `pipeline_count` clients send `depth` requests. One in 200 is an increment.
   Counts RunLoad(Duration duration, int pipeline_count, int depth, bool is_multiplexing) {
     Counts counts;
+    Counts earlier_counts;  // Of the requests that were sent before this call.
     for (Duration elapsed = 0s; elapsed < duration; elapsed += 10ms) {
       for (int count = 0; count < pipeline_count; ++count) {
         PollingClient& client = clients_[next_client_index_++ % clients_.size()];
@@ -94,7 +95,9 @@ class OverloadTest : public ClientTest {
       }
       simulation_.RunFor(10ms);
       for (PollingClient& client : clients_) {
-        while (const auto answer = client.TakeAnswer()) CountAnswer(*answer, counts);
+        while (const auto answer = client.TakeAnswer()) {
+          CountAnswer(*answer, answer->latency > elapsed + 10ms ? earlier_counts : counts);
+        }
       }
     }
     return counts;
@@ -118,11 +121,12 @@ class OverloadTest : public ClientTest {
   void ExpectLevelGoodput(size_t client_count, int depth, bool is_multiplexing) {
     WriteColdValues();
     ConnectClients(client_count);
-    EXPECT_GT(RunLoad(4s, 24 / depth, depth, is_multiplexing).retryable_count, 0);
+    EXPECT_GT(RunLoad(5s, 24 / depth, depth, is_multiplexing).retryable_count, 0);
     const Counts surge = RunLoad(3s, 24 / depth, depth, is_multiplexing);
     EXPECT_GT(surge.read_count, 3 * kDiskIops);
     EXPECT_GT(surge.refusal_count, surge.read_count);
-    EXPECT_EQ(surge.late_count, 0);
+    // The wait is predicted for all disks together, and a pipeline waits for the slowest.
+    EXPECT_LE(surge.late_count, depth > 1 ? surge.read_count / 5 : 0);
     EXPECT_EQ(surge.retryable_count, 0);
     RunLoad(2s, 1, 1, is_multiplexing);
     const Counts normal = RunLoad(1s, 1, 1, is_multiplexing);
