@@ -20,8 +20,8 @@ StopClaims::StopClaims(Runtime& runtime, std::string data_directory)
     : file_(runtime, std::move(data_directory), "stop-claims", kClaimsFormatVersion),
       mutex_(runtime, 1) {}
 
-// Only a node's last stop can be in etcd, so each node has one claim. A damaged file fails every
-// call, because a new one would report the claimed stops as unclaimed.
+// No claim replaces another: a node on an old disk claims an earlier stop than the one in etcd. A
+// damaged file fails every call, because a new one would report the claimed stops as unclaimed.
 Task<Result<bool>> StopClaims::AddClaim(StopClaim claim) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> bytes, co_await file_.Read());
@@ -29,11 +29,10 @@ Task<Result<bool>> StopClaims::AddClaim(StopClaim claim) {
   if (bytes) {
     CO_ASSIGN_OR_RETURN(claims, Decode<std::vector<StopClaim>>(*bytes));
   }
-  const auto earlier = std::ranges::find(claims, claim.node, &StopClaim::node);
-  if (earlier != claims.end()) {
-    if (earlier->stop_id == claim.stop_id) co_return earlier->start_id == claim.start_id;
-    claims.erase(earlier);
-  }
+  const auto earlier = std::ranges::find_if(claims, [&](const StopClaim& other) {
+    return other.node == claim.node && other.stop_id == claim.stop_id;
+  });
+  if (earlier != claims.end()) co_return earlier->start_id == claim.start_id;
   claims.push_back(std::move(claim));
   CO_RETURN_IF_ERROR(co_await file_.Write(Encode(claims)));
   co_return true;

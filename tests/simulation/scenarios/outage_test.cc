@@ -287,6 +287,39 @@ TEST(OutageScenario, DiskOfAnOrderlyStopIsTrustedOnlyOnce) {
   }
 }
 
+// Bug 373: the claim of the earlier stop replaced that of the last one.
+TEST(OutageScenario, StartFromAnEarlierStopLeavesTheLastStopClaimed) {
+  OutageScenario scenario("two snapshots of one disk");
+  SimulatedNode& node = *scenario.first;
+  scenario.StopInOrder({&node});
+  const auto earlier_snapshot = node.disk().TakeSnapshot();
+  node.Start();
+  scenario.WaitUntilSettled();
+  scenario.StopInOrder({&node});
+  const auto last_snapshot = node.disk().TakeSnapshot();
+  scenario.metadata().SetAvailable(false);
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  scenario.second->Crash();
+  ASSERT_TRUE(scenario.TryWrite("new"));
+  scenario.LoseAllPower();
+
+  node.disk().RestoreSnapshot(earlier_snapshot);
+  node.Start();
+  scenario.second->Start();
+  scenario.RunFor(10s);
+  node.LosePower();
+
+  node.disk().RestoreSnapshot(last_snapshot);
+  scenario.metadata().SetAvailable(true);
+  const uint64_t proof_count = scenario.GetProbeCount("node.orderly_stop_proven");
+  node.Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "unavailable");
+  EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), proof_count);
+  scenario.primary->Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "new");
+}
+
 TEST(OutageScenario, StaleListingIsNoRollback) {
   OutageScenario scenario("stale listing");
   const MetadataSnapshot snapshot = scenario.metadata().List("");
