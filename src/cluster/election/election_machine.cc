@@ -4,9 +4,22 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/timeouts.h"
 
 namespace pinkv {
+namespace {
+
+Epoch FindNextEpoch(const ShardRecord& base, const CandidateState& candidate,
+                    const std::map<CopyId, PollReply>& poll_replies) {
+  Epoch epoch = std::max(base.reserved_epoch, candidate.promise.promise);
+  for (const auto& [copy, reply] : poll_replies) {
+    if (reply.promise) epoch = std::max(epoch, reply.promise->promise);
+  }
+  return {epoch.value + 1};
+}
+
+}  // namespace
 
 ElectionMachine::ElectionMachine(ShardRecord base, ElectionKind kind, CandidateState candidate,
                                  MonotonicTime now)
@@ -158,6 +171,12 @@ Status ElectionMachine::CountVotes() const {
 // Whether the poll shows that the seal would succeed without a reservation.
 Status ElectionMachine::CheckUnreserved() const {
   RETURN_IF_ERROR(CheckUnreservedSealRule(base_, GetGrantingMembers()));
+  // A member may have promised the epoch of a recovery that `base_` does not show.
+  if (const Epoch epoch = FindNextEpoch(base_, candidate_, poll_replies_);
+      epoch >= ChooseRecoveryEpoch(base_)) {
+    return MakeError(ErrorCode::kUnavailable, "no recovery would end an unreserved epoch {}",
+                     epoch);
+  }
   if (const auto& membership = candidate_.promise.membership) {
     RETURN_IF_ERROR(CheckVotersAreCurrent(base_, *membership));
   }
@@ -169,11 +188,7 @@ Status ElectionMachine::CheckUnreserved() const {
 }
 
 void ElectionMachine::ChooseEpoch(bool is_reserved) {
-  Epoch epoch = std::max(base_.reserved_epoch, candidate_.promise.promise);
-  for (const auto& [copy, reply] : poll_replies_) {
-    if (reply.promise) epoch = std::max(epoch, reply.promise->promise);
-  }
-  ++epoch.value;
+  const Epoch epoch = FindNextEpoch(base_, candidate_, poll_replies_);
   const uint64_t election_id =
       candidate_.logs_membership ? MakeElectionId(candidate_.random_bits, is_reserved) : 0;
   reserved_record_ = MakeReservedRecord(base_, epoch, candidate_.copy, election_id);

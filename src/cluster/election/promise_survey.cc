@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/membership/recovery_fence.h"
 #include "cluster/membership/timeouts.h"
 
 namespace pinkv {
@@ -39,7 +40,16 @@ Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
     }
   }
   Status status = CheckPromiseIsRestored(record, is_record_confirmed, context_.self, replies_);
-  if (status) return promise;
+  if (status) {
+    // A superseded voter is not awaited. It may have won with this copy's vote, and may return.
+    const bool may_lack_promise =
+        AllowsUnreservedElections(record) && record.HasVoterOn(context_.self.node) &&
+        std::ranges::any_of(record.members, [&](const Member& member) {
+          return member.is_voter && member.node != context_.self.node &&
+                 IsSuperseded(record, member) && !replies_.contains(member.copy);
+        });
+    return may_lack_promise ? std::max(promise, ChooseRecoveryEpoch(record)) : promise;
+  }
   for (const auto& [node, error] : request_errors_) {
     status.error().message += fmt::format("; the request to {} failed: {}", node, error);
   }

@@ -467,7 +467,9 @@ Task<> Replicator::AcceptLogStream(std::unique_ptr<PeerConnection> connection) {
   auto open =
       co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<StreamOpen>());
   if (!open) co_return;
-  if (open->election_id && open->epoch < epoch()) {
+  // An epoch from before the upgrade has no election id, but unreserved candidates oppose it too.
+  if ((open->election_id || HasLoggedMembership(role_manager_->metadata().record())) &&
+      open->epoch < epoch()) {
     co_await connection->Reply<StreamAccept>(StreamAccept{.later_promise = epoch()});
   } else if (const Status status = role_manager_->Follow(std::move(*open), connection); !status) {
     co_await connection->Reply<StreamAccept>(std::unexpected(status.error()));

@@ -55,11 +55,15 @@ Status CheckRequiredReplies(const ShardRecord& record, const ShardRecord& config
     }
   }
   if (nodes.empty()) return {};
+  // The declaration of a lost disk supersedes only the voters that etcd has.
+  const std::string command = record.HasVoterOn(nodes.front())
+                                  ? fmt::format("drain-node {} --disk-lost", nodes.front())
+                                  : fmt::format("recover-shard {}", record.id);
   return MakeError(
       ErrorCode::kUnavailable,
       "cannot seal epoch {}: the copy on {} may know of a later election, and does not "
-      "answer; if that machine will not return, use `pinkv drain-node {} --disk-lost`",
-      record.epoch, fmt::join(nodes, " and "), nodes.front());
+      "answer; if that machine will not return, use `pinkv {}`",
+      record.epoch, fmt::join(nodes, " and "), command);
 }
 
 }  // namespace
@@ -127,6 +131,8 @@ Status CheckPromiseIsRestored(const ShardRecord& record, bool is_record_confirme
   std::set<CopyId> replied_copies;
   for (const auto& [copy, reply] : replies) replied_copies.insert(copy);
   RETURN_IF_ERROR(CheckRequiredReplies(record, record, is_record_confirmed, self, replied_copies));
+  // As in CheckElectionRule, the operator has ruled out that etcd has lost a logged change.
+  if (record.is_quorum_waived && is_record_confirmed) return {};
   for (const auto& [copy, reply] : replies) {
     if (!reply.membership || !IsAhead(record, *reply.membership)) continue;
     RETURN_IF_ERROR(CheckNoLaterRecord(record, *reply.membership));

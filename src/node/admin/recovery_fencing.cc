@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/membership/recovery_fence.h"
+#include "cluster/membership/seal_rule.h"
 #include "node/admin/admin_client.h"
 
 namespace pinkv {
@@ -48,7 +49,6 @@ Task<> VisitNodes(NodeLoop& loop, const ClusterView& view, auto visit) {
                                  });
 }
 
-// A process that starts later needs etcd, and so learns of the recovery.
 Task<bool> IsStopped(NodeLoop& loop, const NodeRecord& node) {
   const auto is_port_unused = [&]() -> Task<Result<bool>> {
     co_return co_await loop.runtime.network().IsPortUnused(node.seed_endpoint);
@@ -59,6 +59,15 @@ Task<bool> IsStopped(NodeLoop& loop, const NodeRecord& node) {
 bool IsDeclaredLost(const ShardRecord& shard, const NodeRecord& node) {
   return std::ranges::any_of(node.lost_copies,
                              [&](CopyId copy) { return shard.FindMember(copy) != nullptr; });
+}
+
+// A node that has no open copy needs no etcd to open one, so its view decides.
+Task<bool> KnowsOfRecovery(NodeLoop& loop, const NodeRecord& node, const ShardRecord& record,
+                           const CopyReport* copy) {
+  if (!IsRecoveryAnnounced(record)) co_return false;
+  if (copy != nullptr) co_return copy->promised_epoch >= record.reserved_epoch;
+  const Result<FenceReport> report = co_await FetchFenceReport(loop, node, record.id);
+  co_return report && report->fence_epoch == record.reserved_epoch;
 }
 
 Task<Result<std::string>> DescribeFenceOnControlLoop(NodeLoop& loop, ShardId shard) {
@@ -110,19 +119,29 @@ Task<Result<NodesToFence>> FindNodesToFence(NodeLoop& loop, const ClusterView& v
   const ShardRecord& record = view.shards.at(shard).record;
   std::set<std::string> nodes;
   if (record.node_count == 0) co_return {};  // Its primary has no lease.
+  std::set<std::string> stopped_nodes;
   co_await VisitNodes(loop, view, [&](const NodeRecord& node) -> Task<> {
-    if (!reports.at(node.name) && !IsDeclaredLost(record, node) &&
-        !co_await IsStopped(loop, node)) {
-      nodes.insert(node.name);
-    }
+    if (reports.at(node.name) || IsDeclaredLost(record, node)) co_return;
+    const bool is_stopped = co_await IsStopped(loop, node);
+    (is_stopped ? stopped_nodes : nodes).insert(node.name);
   });
+  // Restarted copies elect only with etcd. But a node that starts without etcd can follow a primary
+  // that is only cut off, and renew its lease.
+  const auto may_be_silent_primary = [&](const Member& member) {
+    return member.is_voter && nodes.contains(member.node) &&
+           (member.copy == record.primary || record.reserved_epoch > record.epoch ||
+            AllowsUnreservedElections(record));
+  };
+  if (std::ranges::any_of(record.members, may_be_silent_primary)) nodes.merge(stopped_nodes);
   if (!CanServeAlone(record, nodes)) {
     // A voter that is cut off from etcd may regain its link to a silent copy after the recovery.
     // Only the announced epoch stops it: a candidate can serve any other reserved one without etcd.
     for (const Member& member : record.members) {
+      const auto report = reports.find(member.node);
+      if (!member.is_voter || report == reports.end() || !report->second) continue;
       const CopyReport* copy = FindMemberReport(reports, member);
-      if (member.is_voter && copy != nullptr &&
-          (!IsRecoveryAnnounced(record) || copy->promised_epoch < record.reserved_epoch)) {
+      if (copy == nullptr && IsSuperseded(record, member)) continue;
+      if (!co_await KnowsOfRecovery(loop, view.nodes.at(member.node).record, record, copy)) {
         nodes.insert(member.node);
       }
     }

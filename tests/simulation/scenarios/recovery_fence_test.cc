@@ -67,6 +67,13 @@ class FenceScenario : public Scenario {
     }
   }
 
+  void ExpectFirstPrimaryRefusesWrites() {
+    for (int attempt = 0; attempt < 30; ++attempt) {
+      RunFor(300ms);
+      ASSERT_NE(WriteToFirstPrimary(), kOk);
+    }
+  }
+
   void ExpectWritesFor(Duration duration) {
     for (const Duration end = GetElapsedTime() + duration; GetElapsedTime() < end; RunFor(200ms)) {
       const Duration start = GetElapsedTime();
@@ -230,6 +237,64 @@ TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileTheSilentNodesCouldKeepServing
   const Duration start = scenario.GetElapsedTime();
   scenario.RecoverShard(kShard, &survivor);
   EXPECT_LT(scenario.GetElapsedTime() - start, kServingLeaseDuration);
+}
+
+// It would start from the records of the two silent nodes, and renew their lease.
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileAStoppedNodeWouldCompleteTheSilentMajority) {
+  FenceScenario scenario("a third node starts without etcd", 5);
+  SimulatedNode& survivor = *scenario.replicas[1];
+  scenario.RunFor(2s);
+  scenario.spares[0]->Crash();
+  scenario.CutOff({scenario.primary, scenario.replicas[0]});
+  scenario.RunFor(3s);
+  EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
+
+  scenario.simulation().network().HealLinks();
+  scenario.CutOff({scenario.primary, scenario.replicas[0], scenario.spares[0]});
+  scenario.RunFor(2 * kServingLeaseDuration);
+  scenario.spares[0]->Start();
+  scenario.RunFor(15s);
+  EXPECT_EQ(scenario.WriteToFirstPrimary(), kOk);
+}
+
+// The stopped voter would ask only the silent primary and the witness for its promise.
+TEST(RecoveryFenceScenario, VoterThatStartsWithoutEtcdDoesNotRejoinTheSilentPrimary) {
+  FenceScenario scenario("the witness is cut off from etcd", 5);
+  SimulatedNode& voter = *scenario.replicas[0];
+  SimulatedNode& witness = *scenario.replicas[1];
+  scenario.BlockLinks(*scenario.primary, witness);
+  scenario.WaitUntil("the demotion", [&] { return scenario.GetShard(kShard).witness != CopyId{}; });
+  scenario.RunFor(2s);
+  voter.Crash();
+  scenario.InjectFault(FaultKind::kEtcdUnreachable, witness, 1min);
+  scenario.CutOff({scenario.primary});
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(witness));
+  scenario.simulation().network().HealLinks();
+  scenario.CutOff({scenario.primary, &voter, &witness});
+  voter.Start();
+  scenario.ExpectFirstPrimaryRefusesWrites();
+}
+
+// A copy that its process reopens keeps its promise, so it asks neither etcd nor the survivor.
+TEST(RecoveryFenceScenario, VoterThatReopensWithoutEtcdDoesNotRejoinTheSilentPrimary) {
+  FenceScenario scenario("a closed voter is cut off from etcd", 5);
+  SimulatedNode& voter = *scenario.replicas[0];
+  SimulatedNode& survivor = *scenario.replicas[1];
+  scenario.metadata().SetAvailable(false);
+  // The delay of the reopening grows to 10 s.
+  for (int failure_count = 0; failure_count < 8; ++failure_count) {
+    scenario.WaitUntil("the copy is open", [&] { return voter.FindCopy(kShard) != nullptr; });
+    voter.FindCopy(kShard)->store.context().report_failure({ErrorCode::kInternal, "injected"});
+    scenario.WaitUntil("the copy is closed", [&] { return voter.FindCopy(kShard) == nullptr; });
+  }
+  scenario.metadata().SetReachable(voter.machine(), false);
+  scenario.CutOff({scenario.primary});
+  scenario.BlockLinks(voter, survivor);
+  scenario.metadata().SetAvailable(true);
+  scenario.RunFor(3s);
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(survivor));
+  scenario.UnblockLinks(*scenario.primary, voter);
+  scenario.ExpectFirstPrimaryRefusesWrites();
 }
 
 TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileAMemberHearsThePrimary) {

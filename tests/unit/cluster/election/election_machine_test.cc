@@ -156,6 +156,14 @@ TEST(ElectionMachineTest, NobodyIsSealedAfterAVetoOrWithoutALease) {
   }
 }
 
+TEST(ElectionMachineTest, ElectionAboveTheEpochOfAnUnseenRecoveryReserves) {
+  Script script(MakeRecord());
+  script.Advance();
+  const Epoch announced_epoch = AnnounceRecovery(MakeRecord()).reserved_epoch;
+  EXPECT_THAT(script.Grant(kThird, true, {announced_epoch, {}}), IsEmpty());
+  EXPECT_THAT(script.Advance(kVetoTimeout), ElementsAre("reserve"));
+}
+
 TEST(ElectionMachineTest, ElectionReservesUnlessTheVotersAreTrustedAndCurrent) {
   ShardRecord below_level_5 = MakeRecord();
   below_level_5.node_count = 0;
