@@ -151,12 +151,14 @@ Task<> KeyWorkload::RunClient(bool uses_replicas) {
 
 Task<> KeyWorkload::RunWatchedTransaction(SimulatedClient& client, WorkloadKey& key) {
   if (!key.history.CanBegin(/*is_write=*/false)) co_return;
+  // Below format level 5 no WATCH is logged, so it protects only a block on its own connection.
+  const bool is_logged = traffic_.cluster().GetView().IsFormatLevel5Enabled();
   std::optional<Words> watched_value;
   std::vector<ClientRequest> requests = {{{{"WATCH", key.name}}, {[](auto...) {}}}, {}};
   AddCommand(requests[1], key, MakeFullRead(key.shape.kind), ++pipeline_count_, &watched_value);
   if (!co_await client.Exchange(std::move(requests))) co_return client.Disconnect();
   co_await traffic_.WaitForProtocolStep(random_.DrawOneOf<Duration>({1ms, 50ms, 1s}));
-  if (random_.DrawBool(0.5) && !co_await client.FollowPrimary()) co_return;
+  if (random_.DrawBool(0.5) && is_logged && !co_await client.FollowPrimary()) co_return;
   if (!key.history.CanBegin(/*is_write=*/true, /*command_count=*/2)) co_return client.Disconnect();
 
   std::optional<Words> value;
