@@ -102,6 +102,15 @@ Task<Status> SendLogRange(Store& store, const Epoch& promised_epoch, PeerConnect
 
 void RetainLogForMembers(CopyContext& context, std::vector<LogLease> leases) {
   std::erase_if(leases, [&](const LogLease& lease) { return lease.member == context.self.copy; });
+  // A deposed primary may have advanced a lease further than its successor knows. The successor's
+  // lower address would then precede this log, and so pin none of it.
+  const LogAddress first_address = context.store.log().first_streamable_address();
+  for (const LogLease& previous : context.store.leases().GetLogLeases()) {
+    const auto lease = std::ranges::find(leases, previous.member, &LogLease::member);
+    if (lease != leases.end() && lease->address < first_address) {
+      lease->address = std::max(lease->address, previous.address);
+    }
+  }
   context.store.leases().SetLogLeases(std::move(leases));
 }
 
