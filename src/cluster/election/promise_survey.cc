@@ -59,7 +59,7 @@ Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
 Task<Status> PromiseSurvey::ReportRollback() {
   ShardMetadata& metadata = role_manager_.metadata();
   for (const auto& [copy, reply] : replies_) {
-    if (!reply.membership || reply.membership->base <= GetVersion(metadata.record())) continue;
+    if (!reply.membership || !FindRollbackEvidence(metadata.record(), *reply.membership)) continue;
     co_return co_await metadata.ReportRollback(*reply.membership);
   }
   co_return {};

@@ -126,6 +126,30 @@ TEST(PromiseScenario, RecoveryEndsTheWaitForALearnerWhosePromotionIsOnlyLogged) 
   EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("old")");
 }
 
+// The voters wait for the promoted copy, so no election would find the evidence.
+TEST(PromiseScenario, RestartedVoterReportsALoggedMemberThatEtcdHasLost) {
+  PromiseScenario scenario("rollback to before a promotion", 9);
+  const MetadataSnapshot backup = scenario.metadata().List("");
+  for (SimulatedNode* node : scenario.replicas) {
+    scenario.metadata().SetReachable(node->machine(), false);
+  }
+  scenario.SubmitAdminCommand(
+      {"replace-node", scenario.replicas[0]->name(), scenario.spares[0]->name()});
+  scenario.RunUntilProbe("membership.logging",
+                         [&](SimulatedNode&) { scenario.metadata().SetAvailable(false); });
+  scenario.RunFor(100ms);
+  for (SimulatedNode& node : scenario.nodes()) node.LosePower();
+  scenario.RunFor(10s);
+  scenario.RollBackEtcd(backup);
+  scenario.metadata().SetAvailable(true);
+  for (SimulatedNode* node : scenario.replicas) {
+    scenario.metadata().SetReachable(node->machine(), true);
+    node->Start();
+  }
+  scenario.RunFor(10s);
+  EXPECT_THAT(scenario.GetView().rollback_report.value_or(""), HasSubstr("has never registered"));
+}
+
 // An upgrade ends without an election, so the primary's epoch has no election id.
 TEST(PromiseScenario, PrimaryFromBeforeTheUpgradeSupersedesThePromiseOfAFailedCandidate) {
   PromiseScenario scenario("failed candidate after an upgrade", 3, kVersion04FormatLevel);
