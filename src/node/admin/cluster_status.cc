@@ -134,6 +134,17 @@ const Member* FindOnlySilentVoter(const ClusterView& view, const NodeReports& re
   return view.nodes.at(voter.node).record.lost_copies.empty() ? &voter : nullptr;
 }
 
+// `shard` with the primary of the latest election, which etcd may not have yet.
+ShardRecord ApplyReportedElection(const NodeReports& reports, ShardRecord shard) {
+  for (const Member& member : shard.members) {
+    const CopyReport report = FindCopyReport(reports, member.node, shard.id, member.copy);
+    if (!report.is_primary || report.epoch <= shard.epoch) continue;
+    shard.epoch = report.epoch;
+    shard.primary = member.copy;
+  }
+  return shard;
+}
+
 // `condition_problems` describes the unhealthy conditions of the shard's copies.
 Json BuildShardStatus(const ClusterView& view, const NodeReports& reports, const ShardRecord& shard,
                       const std::vector<std::string>& condition_problems) {
@@ -397,8 +408,13 @@ Json BuildClusterStatus(const ClusterView& view, const NodeReports& reports) {
                                                    fmt::join(shared->nodes, " and "),
                                                    GetName(domain), shared->name));
     }
+    const ShardRecord elected = ApplyReportedElection(reports, shard.record);
+    if (elected.epoch != shard.record.epoch) {
+      condition_problems[id].push_back(
+          fmt::format("etcd does not have epoch {} yet", elected.epoch));
+    }
     Json& shard_status = status["shards"].emplace_back(
-        BuildShardStatus(view, reports, shard.record, condition_problems[id]));
+        BuildShardStatus(view, reports, elected, condition_problems[id]));
     shard_status["slots"] = slots[id];
     routed_slot_count += slots[id].size();
     are_shards_healthy = are_shards_healthy && shard_status.at("healthy");

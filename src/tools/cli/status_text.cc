@@ -29,10 +29,10 @@ size_t CountTrue(const Json& objects, const char* key) {
 
 std::string FormatEtcdProblem(const Json& status) {
   if (!status.at("etcd_reachable")) {
-    return "etcd is unreachable: the configuration may be stale, and failovers wait.\n";
+    return "etcd is unreachable: the configuration may be stale, and operations wait.\n";
   }
   const std::string detail = status.value("etcd_detail", "");
-  return detail.empty() ? "" : fmt::format("etcd refuses writes, so failovers wait: {}\n", detail);
+  return detail.empty() ? "" : fmt::format("etcd refuses writes, so operations wait: {}\n", detail);
 }
 
 std::string FormatSummary(const Json& status) {

@@ -87,6 +87,21 @@ class OutageScenario : public Scenario {
   std::vector<SimulatedNode*> spares;
 };
 
+TEST(UnreservedElectionScenario, StatusReportsThePrimaryThatEtcdLacks) {
+  OutageScenario scenario("status without etcd");
+  scenario.metadata().SetAvailable(false);
+  scenario.InjectFault(FaultKind::kCrash, *scenario.first_primary, 1h);
+  const SimulatedNode& successor = scenario.WaitForSuccessor(*scenario.first_primary);
+  scenario.RunFor(1s);
+  const Json shard = Json::parse(scenario.RunAdminCommand({"status"})).at("shards").at(0);
+  EXPECT_EQ(shard.at("serving"), true) << shard;
+  EXPECT_EQ(shard.at("epoch"), OutageScenario::GetEpoch(successor).value);
+  EXPECT_THAT(shard.at("detail").get<std::string>(), HasSubstr("etcd does not have epoch"));
+  for (const Json& copy : shard.at("copies")) {
+    EXPECT_EQ(copy.at("role") == "primary", copy.at("node") == successor.name()) << copy;
+  }
+}
+
 TEST(UnreservedElectionScenario, EveryNodeNamesTheSuccessorWithinASecond) {
   for (const FaultKind etcd_fault : {FaultKind::kEtcdOutage, FaultKind::kSlowEtcd}) {
     for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPowerLoss, FaultKind::kPause}) {
