@@ -155,6 +155,9 @@ def test_stream_moves_in_and_out_with_its_groups(
                 ),
                 ("XCLAIM", "events", "g", "b", 0, "1-1", "IDLE", 7_300_000),
                 ("XDEL", "events", f"{(entry_count - 1) // 3}-0"),
+                # These entries stay pending.
+                ("XDEL", "events", "2-0"),
+                ("XTRIM", "events", "MINID", "1-0"),
             ]
         )
         expected = read_stream(source)
