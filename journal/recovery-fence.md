@@ -47,6 +47,7 @@ It waits only if the primary and another voter are silent, or
 is free counts as stopped, because a new process needs etcd and learns of the recovery there. At
 first any refused connection counted, which
 [gave two primaries behind a firewall](bug-343-rejected-connection-taken-for-a-stopped-node.md).
+Since nodes start without etcd, that holds [only while no possible primary is silent](bug-370-recovery-beside-a-start-without-etcd.md).
 
 The command also refuses while a reachable member hears the primary.
 

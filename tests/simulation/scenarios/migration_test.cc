@@ -72,6 +72,21 @@ TEST_P(MigrationScenario, FinishesUnaidedWhenEitherPrimaryFails) {
   }
 }
 
+// etcd keeps naming the deposed primary, which returns as a replica before etcd does.
+TEST_P(MigrationScenario, KeepsOneOwnerWhenEitherPrimaryFailsWithoutEtcd) {
+  for (const bool is_source : {true, false}) {
+    InterruptedMigration scenario(
+        fmt::format("unpublished primary of the {}", is_source ? "source" : "target"), GetParam());
+    const ShardId shard = is_source ? scenario.source_shard() : scenario.target_shard();
+    SimulatedNode& primary = scenario.GetPrimaryNode(shard);
+    scenario.InjectFault(FaultKind::kEtcdOutage, primary, 5s);
+    scenario.InjectFault(FaultKind::kIsolation, primary, 2s);
+    scenario.RunFor(4s);
+    EXPECT_GT(primary.FindCopy(shard)->replicator.epoch(), scenario.GetShard(shard).epoch);
+    scenario.ExpectCompletion();
+  }
+}
+
 TEST_P(MigrationScenario, DataSurvivesWhenNoCopyOfTheTargetCanStore) {
   for (const FaultKind kind : {FaultKind::kFullDisk, FaultKind::kDiskErrors}) {
     InterruptedMigration scenario(fmt::format("{} on the target", GetName(kind)), GetParam());
