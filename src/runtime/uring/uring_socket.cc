@@ -125,7 +125,8 @@ class UringConnection final : private InputHandler,
       if (count == 0 || (count < 0 && errno != EAGAIN)) return FinishInput(count == 0 ? 0 : errno);
       has_unread_input_ = std::cmp_equal(count, size) || (count > 0 && is_peer_closing_);
       if (count < 0) return;
-      timer_.RecordRead(group_.runtime_.Now());
+      // With the turn's time, a pause of this process would count as the sender's silence.
+      timer_.RecordRead(group_.runtime_.ReadPreciseTime());
       AddInput({buffer.data(), static_cast<size_t>(count)});
       group_.turn_input_bytes_ += count;
       CountPolledInput(counted_input_bytes_ + count);

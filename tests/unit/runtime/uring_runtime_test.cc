@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "runtime/async/combinators.h"
+#include "runtime/async/input_timer.h"
 #include "runtime/pacing/input_tick.h"
 
 namespace pinkv {
@@ -109,6 +111,46 @@ TEST(UringRuntimeTest, DeferredInputArrivesWithAndWithoutTheTick) {
   EXPECT_TRUE(server->RunTask(WithTimeout(*server, 60s, echo())));
   socket.reset();
   server->RunTask([&]() -> Task<> { co_await server->Sleep(10ms); }());
+}
+
+// Such a silence would end a refused pipeline whose sender has not stopped.
+TEST(UringRuntimeTest, PauseBeforeAReadIsNoSilenceOfTheSender) {
+  struct PausingListener final : InputListener {
+    void HandleReadableSocket() override {
+      std::this_thread::sleep_for(150ms);
+      pause_end_time = MonotonicTime::clock::now();
+    }
+    std::optional<MonotonicTime> pause_end_time;
+  };
+  const auto runtime = UringRuntime::Create().value();
+  const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+  std::array<PausingListener, 2> listeners;
+  std::array<std::unique_ptr<Socket>, 2> senders;
+  std::array<std::unique_ptr<Socket>, 2> receivers;
+  for (size_t index = 0; index < senders.size(); ++index) {
+    senders[index] =
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+    receivers[index] = runtime->RunTask(listener->Accept()).value();
+    receivers[index]->DeferInputToTick();
+    ASSERT_EQ(receivers[index]->TryReceive(listeners[index]), ReceiveOutcome::kPending);
+  }
+  const auto exchange_input = [&]() -> Task<Status> {
+    // One turn reads both sockets, with a pause after each.
+    for (const auto& sender : senders) sender->Send("x");
+    while (!listeners[0].pause_end_time || !listeners[1].pause_end_time) {
+      co_await runtime->Sleep(1ms);
+    }
+    const size_t last_index = listeners[0].pause_end_time < listeners[1].pause_end_time ? 1 : 0;
+    Socket& receiver = *receivers[last_index];
+    CO_RETURN_IF_ERROR(co_await receiver.Receive());
+    for (int turn = 0; turn < 3; ++turn) co_await runtime->Sleep(2ms);
+    senders[last_index]->Send("y");
+    CO_RETURN_IF_ERROR(co_await receiver.Receive());
+    EXPECT_LE(receiver.FindInputTimer()->published().silence,
+              runtime->ReadPreciseTime() - listeners[1 - last_index].pause_end_time.value());
+    co_return {};
+  };
+  EXPECT_TRUE(runtime->RunTask(exchange_input()));
 }
 
 TEST(UringRuntimeTest, MessagesThatArrivedDuringPausePrecedeTheirTimeouts) {
