@@ -71,3 +71,9 @@ The 194 shards of this run and the 214 of the earlier one are not comparable: th
 - The script's bandwidth gate passed with 275 MB/s, but that includes the 30 concurrent migrations. The replacement alone ran at 96 MB/s.
 - Until the pause, 31 primaries moved besides the replaced node's two, most in chains of three or more. Their effect on latency was not isolated.
 - The read-back took 6 minutes, which left no time for `pinkv verify`.
+
+## The gate widened again
+
+On 7 VMs, a load host's pauses covered two of the three idle seconds, and the limit became 129 ms. The
+idle round trip now comes from each server's best second. [Where the time goes](where-the-time-goes.md)
+has the later runs.

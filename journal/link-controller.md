@@ -68,3 +68,20 @@ In the last row, each pair went through one node, whose link would have needed a
 A lost node's repairs on those throttled VMs ran at 42 MB/s onto a node with one, and at 41 onto a
 node with two, from their creation to their promotion. That is 79 and 82% of the spare bandwidth. The
 second node's round trip was 6.9 ms.
+
+### Bug 327
+
+Six processes on links of 200 Mbit/s, on a machine with a load of 50 to 100. Cells are the longest
+write in ms. Only the last two runs of each version alternated.
+
+| Version | At rest | Migration | Beside a paused replica | That replica's return |
+| --- | --- | --- | --- | --- |
+| Before | 28, 45, 48 | 334, 123, 180 | 279, 101, 94 | 774, 933, 323 |
+| A target of 1 ms | 61 | 144 | 142 | 191 |
+| 2.5 ms, which noise raised by up to 10 | 212 | 7,270 | 8,088 | 171 |
+| **2.5 ms, raised by up to 6** | 145, 29 | 1,055, 84 | 91, 85 | 132, 105 |
+
+The return is fixed. The two runs with seconds in a migration were those in which the machine delayed
+writes at rest by 145 ms or more, and the generator's 1,024 requests in flight need a latency below
+70 ms. The earlier version did not meet such a machine, so it is open whether the raised target, which
+permits a longer queue just then, made them worse.

@@ -111,4 +111,10 @@ starved nodes, and the 90th percentile of the shards' p99 was 35 ms. Then the di
 which needs the read IOPS of every node. Two healthy nodes with two and three primaries fell 10 to 20 s
 behind, and nothing could move back. Primaries now leave only while at most a tenth of the other nodes
 are overloaded, and may return above a quarter. At 180 nodes those shares were 1% unthrottled and about
-a third throttled. This correction has only a unit test; it has not run on VMs.
+a third throttled.
+
+On another 60 VMs, with 11 starved, the primaries did return after the disks were throttled. After two
+minutes every node had one or two. That did not prevent backlogs: with colder caches the load needed
+0.155 reads per request, which is all of the fleet's IOPS, and five shards on nodes with two primaries
+were still 9 to 30 s behind at the end. There is no run on the same VMs without the flag, so it is open
+how much of that the emptied nodes and the cold caches of the returning primaries caused.
