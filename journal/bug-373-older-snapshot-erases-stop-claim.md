@@ -28,4 +28,15 @@ the last stop to be claimed need not be the last one that happened, and stop ids
 **A wrong guess.** The first attempt lost nothing, although A's log showed that it was trusted. B had
 only been paused, so its socket buffers could keep W. The script now also resets its connections.
 
-**Test.** `OutageScenario.StartFromAnEarlierStopLeavesTheLastStopClaimed`.
+**A second path,** which another model found by reading that fix. A starts without etcd from a snapshot
+before its last stop, so it claims no stop or an earlier one, and commits W. It then starts from the
+snapshot of the last stop, with etcd, and is trusted. The simulator showed the loss. A node now waits for
+etcd if the newest records of most nodes have a stop id that its disk lacks.
+
+**Limit.** That guard needs one of those nodes to have seen the stop. If etcd fails between the swap and
+their watches, the second path remains, and the guarantees say so. A claim at every start without etcd would
+close it, but the witness must then order that start against the stops, and an old disk knows neither their
+ids nor their peers. It was not built.
+
+**Tests.** `StartFromAnEarlierStopLeavesTheLastStopClaimed` and `DiskFromBeforeTheRecordedStopWaitsForEtcd`
+in `OutageScenario`.

@@ -209,6 +209,11 @@ Task<Status> Node::PublishProvisionalView() {
   CO_ASSIGN_OR_RETURN(const auto view, co_await FetchNewestRecords(control_loop(), saved_view));
   if (has_etcd_view_) co_return {};
   CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *view));
+  // This process would not claim that stop, so the disk that has it would still count as current.
+  const uint64_t stop_id = view->nodes.at(state_.info.name).record.stop_id;
+  if (stop_id != 0 && stop_id != last_stop_->id) {
+    co_return MakeError(ErrorCode::kConflict, "its disk lacks the record of its last orderly stop");
+  }
   CO_RETURN_IF_ERROR(saved_metadata_.AcceptBorrowedView(view));
   LogWarning("starting without etcd, from the records of revision {}", view->revision);
   control_loop().runtime.ReachProbe("node.started_without_etcd");

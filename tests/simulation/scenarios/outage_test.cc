@@ -320,6 +320,33 @@ TEST(OutageScenario, StartFromAnEarlierStopLeavesTheLastStopClaimed) {
   EXPECT_EQ(scenario.WaitForValue(20s), "new");
 }
 
+// Bug 373: such a start claims nothing, so the disk of that stop would still be trusted.
+TEST(OutageScenario, DiskFromBeforeTheRecordedStopWaitsForEtcd) {
+  OutageScenario scenario("snapshot before the stop");
+  SimulatedNode& node = *scenario.first;
+  node.LosePower();
+  const auto earlier_snapshot = node.disk().TakeSnapshot();
+  node.Start();
+  scenario.WaitUntilSettled();
+  scenario.StopInOrder({&node});
+  const auto last_snapshot = node.disk().TakeSnapshot();
+  scenario.RunFor(100ms);
+  scenario.metadata().SetAvailable(false);
+  node.disk().RestoreSnapshot(earlier_snapshot);
+  node.Start();
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.GetProbeCount("node.started_without_etcd"), 0);
+  scenario.simulation().network().BlockLink(scenario.primary->name(), scenario.second->name());
+  const bool is_acknowledged = scenario.TryWrite("new");
+  scenario.primary->LosePower();
+  node.LosePower();
+
+  node.disk().RestoreSnapshot(last_snapshot);
+  scenario.metadata().SetAvailable(true);
+  node.Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), is_acknowledged ? "new" : "old");
+}
+
 TEST(OutageScenario, StaleListingIsNoRollback) {
   OutageScenario scenario("stale listing");
   const MetadataSnapshot snapshot = scenario.metadata().List("");
