@@ -46,5 +46,6 @@ poll had shown it. Its late reservation would have failed for ever.
 
 - Real processes, other than the existing tests of recovery and rollback. `recover-etcd` after unpublished epochs.
 - With both replicas superseded, `recover-shard` says that the recorded primary loses nothing. Those
-  two may have elected and committed without etcd. That takes two lost disks, so only the text is wrong.
+  two may have elected and committed without etcd. That takes two lost disks, so only the text was wrong.
+  It now names that condition.
 - The limit in bug 369.

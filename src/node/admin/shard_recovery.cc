@@ -301,8 +301,9 @@ Result<RecoveryPlan> PlanLosslessRecovery(const ClusterView& view, const ShardRe
       .survivor_description = DescribeCandidate(survivor),
       .description = fmt::format(
           "shard {} continues from its {}, without a quorum of its members. That loses no "
-          "acknowledged write, unless etcd has been rolled back or restored. The copies on {} "
-          "could then elect a second primary, so they must never meet an older etcd",
+          "acknowledged write, unless two of its disks are lost, or etcd has been rolled back or "
+          "restored. The copies on {} could then elect a second primary, so they must never meet "
+          "an older etcd",
           shard.id, DescribeCandidate(survivor), fmt::join(ListAbsentNodes(shard, reports), ", ")),
       .step = std::move(step)};
 }
