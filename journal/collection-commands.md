@@ -70,7 +70,7 @@ machine. The ratios vary by up to two times between runs.
 | DUMP of 1 MiB; RESTORE | 3,540 / 1,230; 5,250 / 1,670 | The CRC takes 16 bytes per step instead of one | 1,370 / 1,460; 2,810 / 2,050 |
 | DUMP of 100 fields | 15 / 4.3 | The same | 7.8 / 5.2 |
 | COPY of 64 KiB; 1 MiB | 113 / 3.8; 2,540 / 30 | Valkey replicates the command. pinkv logs the value, so it costs what SET costs. | |
-| DBSIZE; SCAN with COUNT 10; RANDOMKEY | 36 / 0.4; 37 / 1.1; 178 / 2.3 | Each confirms the primary's role in a round trip of its own. RANDOMKEY also visits every slot. | |
+| DBSIZE; SCAN with COUNT 10; RANDOMKEY | 36 / 0.4; 37 / 1.1; 178 / 2.3 | Each confirms the primary's role in a round trip of its own, as an unpipelined GET does. RANDOMKEY also visited every slot and read up to 32 names, and returned only the first 16 keys of a slot. It now bisects the slots, and reads four names from a random position. | Not timed |
 | HRANDFIELD of 10 from 1,000 fields | 78 / 12 | Not examined | |
 | HSET in an inline hash of 4 KB | 7.4 / 1.2 | The whole hash is logged | |
 | COPY and RESTORE of large hashes | 3 to 8 times | Every field is logged | |

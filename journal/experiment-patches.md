@@ -21,6 +21,7 @@ after each change. So a patch stays as it was measured, and this table names a c
 | `pipelined-apply` | `29e7a7d` | [key-side-cpu.md](key-side-cpu.md) |
 | `prompt-replaced-voter` | `29e7a7d` | [file-shipping.md](file-shipping.md) |
 | `replaced-values` | `06979bf` | [throughput-profile.md](throughput-profile.md) |
+| `request-trace` | `c7ab9332` | [saturated-loop.md](saturated-loop.md) |
 | `score-prefill` | `29e7a7d` | [score-cache.md](score-cache.md) |
 | `shared-reply-send` | `7312011` | [wakeup-interval.md](wakeup-interval.md) |
 | `single-shot-receive` | `c56a39b` | [socket-path.md](socket-path.md) |

@@ -238,8 +238,8 @@ generator's lag, because each of these has explained a difference between two ru
 
 ## `300676ae` against 0.4.0 and Redis
 
-Three alternating runs on an idle 32-core VM, with one move per rate. The writes per core and the
-percentiles are in [the manual](../docs/performance.md#writes-per-core-on-a-moving-shard). Both targets are
+Three alternating runs on an idle 32-core VM, with one move per rate. At 40,000 requests/s a sync did 16,700,
+16,900 and 17,700 writes/s per core, with a p99 of 10.4, 10.2 and 8.7 ms. [Later work](saturated-loop.md) has the current figures. Both targets are
 missed: 1.02 times Redis like for like, against 2, and 0.58 times its closed loop, against 1. The
 migration has 0.69 of the sync's figure at the same rate, but never met the latency gate. 0.4.0 ran
 only at 20,000 requests/s, where it passes no trial, so only the closed loops compare equal loads:
