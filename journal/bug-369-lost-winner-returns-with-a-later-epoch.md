@@ -29,6 +29,13 @@ one to a promise from its poll.
 | A seal ignores a log that ends in a lone epoch record | Unsafe: that record may be what has committed the batches before it |
 | The survey raises the promise | Chosen. It costs one election, and only if a second voter has restarted. |
 
+**Side effect, found by simulator seed 610.** The raised promise stopped a shard for good. A sealed
+candidate waited for a second copy of its epoch record. The only other voter had restarted, raised
+its promise and so refused the stream. Its own election was vetoed by the candidate, which heard a
+learner. A primary handles a later promise in `SupervisePrimary`, but not while it is electing.
+`WaitForHolders` now gives up after `kRemoteDemotionLag` once a member has promised a later epoch.
+Dropping the veto instead was not tried. Only the author has read this fix.
+
 **Limit.** Reasoned, not run: A's disk goes back to before step 1 while B crashes, and later returns
 to the state after step 1. Then no copy is superseded. That takes two restored disks, one of them
 from the moment at which no other copy had the epoch record.

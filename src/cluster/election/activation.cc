@@ -151,6 +151,11 @@ class Activation {
         ShardRecord activated = AddLoggedFields(PlanActivationWithDemotions(holders));
         if (CheckLoggedOnQuorum(primary, activated)) co_return activated;
       }
+      // That member never accepts this epoch, and a waiting candidate vetoes its election.
+      if (is_late && primary.latest_member_promise() > epoch_) {
+        co_return MakeError(ErrorCode::kUnavailable, "a member has promised epoch {}, above {}",
+                            primary.latest_member_promise(), epoch_);
+      }
       co_await primary.quorum_changed().WaitFor(kHeartbeatInterval);
     }
     co_return MakeError(ErrorCode::kUnavailable, "two copies did not store the record of epoch {}",
