@@ -36,8 +36,23 @@ limit requests are refused as in any overload.
 
 Fixed fractions looked sufficient, and were for a node with empty caches. With full ones, 5,000
 clients that read cold values of 60 KB took it to 284 MiB: the caches shrink only every 100 ms. Each
-balancing step now grants the clients a quarter of the distance between the resident size and `memory`,
+balancing step now grants the clients an eighth of the distance between the resident size and `memory`,
 and a port with many small buffers refuses requests beyond that grant.
+
+A grant of a quarter still failed now and then. A shard's loop answered nothing for about 350 ms in
+one trace, and its caches cannot shrink meanwhile. Requests that were already admitted also go on to
+produce replies. So the caches now leave room in advance, in proportion to the open connections
+(`EstimateBurstBytes`), and keep at least a quarter of their pool. Peak resident size of that load
+with a `memory` of 256 MiB, in 10 or 12 concurrent runs on one machine:
+
+| Variant | Peak, MiB | Runs above `memory` |
+| --- | --- | --- |
+| Grant of a quarter | 241 to 261 | 2 of 10 |
+| And 4 KiB per connection, up to the small buffers' limit | 236 to 266 | 2 of 10 |
+| **Grant of an eighth, and 8 KiB per connection, up to twice that limit** | 205 to 224 | 0 of 12 |
+
+The last row changes two things at once; their shares are unknown. It is a margin, not a bound. Its
+cost in cache hits is not measured.
 
 ## Tests
 

@@ -48,7 +48,7 @@ uint64_t SumClientMemory(const NodeCounters& counters) {
 void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes) {
   const uint64_t headroom_bytes = SubtractSaturating(node.memory_limit_bytes, resident_bytes);
   counters.granted_client_bytes =
-      SumClientMemory(counters) + std::max(headroom_bytes / 4, kMinGrantBytes);
+      SumClientMemory(counters) + std::max(headroom_bytes / 8, kMinGrantBytes);
 }
 
 uint64_t EstimateConnectionBytes(bool uses_tls) { return uses_tls ? 32 * kKiB : 8 * kKiB; }
