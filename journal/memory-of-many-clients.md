@@ -41,18 +41,19 @@ and a port with many small buffers refuses requests beyond that grant.
 
 A grant of a quarter still failed now and then. A shard's loop answered nothing for about 350 ms in
 one trace, and its caches cannot shrink meanwhile. Requests that were already admitted also go on to
-produce replies. So the caches now leave room in advance, in proportion to the open connections
-(`EstimateBurstBytes`), and keep at least a quarter of their pool. Peak resident size of that load
-with a `memory` of 256 MiB, in 10 or 12 concurrent runs on one machine:
+produce replies. Peak resident size of that load with a `memory` of 256 MiB, in 10 or 12 concurrent
+runs on one machine:
 
 | Variant | Peak, MiB | Runs above `memory` |
 | --- | --- | --- |
 | Grant of a quarter | 241 to 261 | 2 of 10 |
-| And 4 KiB per connection, up to the small buffers' limit | 236 to 266 | 2 of 10 |
-| **Grant of an eighth, and 8 KiB per connection, up to twice that limit** | 205 to 224 | 0 of 12 |
+| A quarter, and the caches leave 4 KiB per connection free | 236 to 266 | 2 of 10 |
+| An eighth, and the caches leave 8 KiB per connection free | 205 to 224 | 0 of 12 |
+| **Grant of an eighth** | 230 to 245 | 0 of 12 |
 
-The last row changes two things at once; their shares are unknown. It is a margin, not a bound. Its
-cost in cache hits is not measured.
+The third variant was reverted. It shrinks the cache just when a surge needs it, and
+`OverloadTest.SerialClientsKeepTheirGoodput` then had 117 replies later than 1 s. The chosen grant is
+a margin, not a bound.
 
 ## Tests
 

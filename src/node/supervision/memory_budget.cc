@@ -46,12 +46,6 @@ Status CheckClientMemory(const MemoryQuota& quota) {
                    quota.used_bytes(), quota.limit_bytes());
 }
 
-// The small buffers that the open connections can fill faster than the caches shrink.
-uint64_t EstimateBurstBytes(const NodeCounters& counters) {
-  return std::min(2 * counters.small_buffer_memory.limit_bytes(),
-                  counters.connection_memory.used_bytes());
-}
-
 struct CopySample {
   CopyId id;
   bool is_primary = false;
@@ -304,13 +298,11 @@ Task<> BalanceMemory(NodeLoop& control_loop) {
     GrantClientMemory(node.info, node.counters, node.resident_bytes);
     const uint64_t client_bytes = SumClientMemory(node.counters);
     pool.Update(interval, usage, client_bytes, node.resident_bytes);
-    const uint64_t cache_bytes =
-        pool.size_bytes() - std::min(pool.size_bytes() / 4 * 3, EstimateBurstBytes(node.counters));
     const MemoryShare share =
         ComputeMemoryShare(limit_bytes, usage.index_bytes, control_loop.closed_copy_details.size(),
                            client_bytes + 2 * pool.deficit_bytes());
     const std::vector<uint64_t> capacities =
-        DivideCachePool(cache_bytes, request_rates.Update(interval, samples));
+        DivideCachePool(pool.size_bytes(), request_rates.Update(interval, samples));
     std::map<CopyId, CopyLimits> copy_limits;
     for (size_t index = 0; index < samples.size(); ++index) {
       copy_limits[samples[index].id] = {
