@@ -13,7 +13,7 @@ file(GLOB load_sources CONFIGURE_DEPENDS load/*.cc)
 list(FILTER load_sources EXCLUDE REGEX "/main\\.cc$")
 add_library(pinkv_bench STATIC ${load_sources})
 target_include_directories(pinkv_bench PUBLIC .)
-target_link_libraries(pinkv_bench PUBLIC pinkv_resp pinkv_runtime)
+target_link_libraries(pinkv_bench PUBLIC pinkv_redis pinkv_runtime)
 
 add_executable(pinkv-bench load/main.cc)
 target_link_libraries(pinkv-bench PRIVATE pinkv_bench)

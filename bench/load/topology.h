@@ -8,6 +8,7 @@
 #include "base/slots.h"
 #include "runtime/async/network.h"
 #include "server/resp/reply_parser.h"
+#include "tools/redis/redis_topology.h"
 
 namespace pinkv::bench {
 
@@ -29,13 +30,7 @@ class Topology {
   SlotSet GetAssignedSlots() const;
 
  private:
-  struct ListedShard {
-    ShardTopology shard;
-    std::vector<std::string> node_ids;  // The primary's is first.
-  };
-
-  static Result<std::vector<ListedShard>> ParseShards(ReplyView reply, const Endpoint& source);
-  size_t FindShardIndex(const ListedShard& listed, const std::vector<size_t>& taken_indexes) const;
+  size_t FindShardIndex(const RedisShard& listed, const std::vector<size_t>& taken_indexes) const;
 
   std::vector<ShardTopology> shards_;
   std::map<std::string, size_t> shard_indexes_;  // By node id.

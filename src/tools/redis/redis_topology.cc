@@ -1,0 +1,143 @@
+#include "tools/redis/redis_topology.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "runtime/async/combinators.h"
+
+namespace pinkv {
+namespace {
+
+// A paused node delays the next one by this much.
+constexpr Duration kTopologyTimeout = 2s;
+
+bool IsClusterDisabled(ReplyView reply) {
+  return reply.type() == ReplyType::kError &&
+         (reply.text().contains("cluster support disabled") ||
+          reply.text().contains("Cluster mode is not enabled") ||
+          reply.text().contains("unknown command"));
+}
+
+// [first slot, last slot, [host, port, id, ...], ...]
+bool IsSlotRangeEntry(ReplyView entry) {
+  if (entry.size() < 3) return false;
+  for (size_t index = 2; index < entry.size(); ++index) {
+    if (entry[index].size() < 3 || !std::in_range<uint16_t>(entry[index][1].integer()))
+      return false;
+  }
+  return entry[0].integer() >= 0 && entry[0].integer() <= entry[1].integer() &&
+         entry[1].integer() < kSlotCount;
+}
+
+Endpoint ParseNodeEndpoint(ReplyView node, const Endpoint& source) {
+  return {node[0].text().empty() ? source.host : std::string(node[0].text()),
+          static_cast<uint16_t>(node[1].integer())};
+}
+
+}  // namespace
+
+const RedisShard* RedisTopology::FindShard(SlotId slot) const {
+  const auto shard = std::ranges::find_if(
+      shards, [slot](const RedisShard& candidate) { return candidate.slots.Contains(slot); });
+  return shard != shards.end() ? &*shard : nullptr;
+}
+
+SlotSet RedisTopology::GetAssignedSlots() const {
+  SlotSet slots;
+  for (const RedisShard& shard : shards) slots = slots | shard.slots;
+  return slots;
+}
+
+Result<RedisTopology> ParseRedisTopology(ReplyView reply, const Endpoint& source) {
+  if (IsClusterDisabled(reply)) {
+    return RedisTopology{.shards = {{SlotSet::All(), source, {}, {source.ToString()}}}};
+  }
+  const auto reject = [&](ReplyView part) {
+    return MakeError(ErrorCode::kUnavailable, "CLUSTER SLOTS returned {}", part.ToString());
+  };
+  if (reply.type() != ReplyType::kArray) return reject(reply);
+  std::vector<RedisShard> shards;
+  std::map<std::string_view, size_t> indexes_by_primary;
+  for (const ReplyView entry : reply) {
+    if (!IsSlotRangeEntry(entry)) return reject(entry);
+    const auto [position, is_new] = indexes_by_primary.emplace(entry[2][2].text(), shards.size());
+    if (is_new) {
+      RedisShard& shard = shards.emplace_back();
+      shard.primary = ParseNodeEndpoint(entry[2], source);
+      for (size_t index = 2; index < entry.size(); ++index) {
+        if (index > 2) shard.replicas.push_back(ParseNodeEndpoint(entry[index], source));
+        shard.node_ids.emplace_back(entry[index][2].text());
+      }
+    }
+    SlotSet& slots = shards[position->second].slots;
+    slots = slots | SlotSet({static_cast<uint16_t>(entry[0].integer())},
+                            {static_cast<uint16_t>(entry[1].integer())});
+  }
+  std::ranges::sort(shards, {},
+                    [](const RedisShard& shard) { return shard.slots.ranges().front().first; });
+  return RedisTopology{.is_cluster = true, .shards = std::move(shards)};
+}
+
+Task<Result<RedisConnection>> RedisCluster::Connect(Endpoint endpoint) const {
+  CO_ASSIGN_OR_RETURN(
+      RedisConnection connection,
+      co_await RedisConnection::Open(runtime_, std::move(endpoint), location_.credentials));
+  if (const uint32_t database = location_.database.value_or(0); database != 0) {
+    CO_RETURN_IF_ERROR(co_await connection.Call({"SELECT", fmt::to_string(database)}));
+  }
+  co_return connection;
+}
+
+Task<Result<RedisCluster::NodeView>> RedisCluster::FetchView(Endpoint endpoint) const {
+  CO_ASSIGN_OR_RETURN(RedisConnection connection, co_await Connect(endpoint));
+  connection.Send({"CLUSTER", "SLOTS"});
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await connection.ReceiveReply());
+  if (!IsClusterDisabled(reply)) CO_RETURN_IF_ERROR(CheckReply(reply));
+  NodeView view;
+  CO_ASSIGN_OR_RETURN(view.topology, ParseRedisTopology(reply, endpoint));
+  if (view.topology.is_cluster) co_return view;
+  CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection.Call({"INFO", "replication"}));
+  view.is_single_replica = FindInfoField(info.text(), "role") == "slave";
+  co_return view;
+}
+
+void RedisCluster::AddNodes(const RedisTopology& topology) {
+  const auto add_node = [&](const Endpoint& node) {
+    if (std::ranges::count(nodes_, node) == 0) nodes_.push_back(node);
+  };
+  for (const RedisShard& shard : topology.shards) {
+    add_node(shard.primary);
+    std::ranges::for_each(shard.replicas, add_node);
+  }
+}
+
+Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
+  // A node that is cut off keeps an old view, so no node is always the first.
+  const std::vector<Endpoint> nodes = nodes_;
+  std::ranges::rotate(nodes_, nodes_.begin() + 1);
+  std::optional<RedisTopology> replica_topology;
+  std::optional<Error> first_error;
+  for (const Endpoint& node : nodes) {
+    Result<NodeView> view = co_await WithTimeout(runtime_, kTopologyTimeout, FetchView(node));
+    if (view && !view->is_single_replica) {
+      AddNodes(view->topology);
+      co_return std::move(view->topology);
+    }
+    if (view) {
+      if (!replica_topology) replica_topology = std::move(view->topology);
+      continue;
+    }
+    Error error = view.error();
+    if (!error.message.contains(node.ToString())) {
+      error.message = fmt::format("{}: {}", node.ToString(), error.message);
+    }
+    if (!IsTransientError(error)) co_return std::unexpected(std::move(error));
+    if (!first_error) first_error = std::move(error);
+  }
+  if (replica_topology) co_return std::move(*replica_topology);
+  co_return std::unexpected(first_error.value_or(Error{}));
+}
+
+}  // namespace pinkv
