@@ -80,7 +80,7 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
 	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
 
-# The README's known issues, as expected failures. They skip without root.
+# The known issues, as expected failures. They skip without root.
 known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_8_SERVER)
 	tools/install-packages test faults
 	PINKV_BUILD_DIR=build/$(PRESET) REDIS_8_SERVER=$(CURDIR)/$(REDIS_8_SERVER) \

@@ -100,7 +100,7 @@ a scheduling group instead, and a handshake is skipped if its client has closed.
 
 ## Results
 
-[docs/overload.md](../docs/overload.md#measurements) has the figures. With stock clients, each failed
+[docs/overload.md](earlier-measurements.md#overload) has the figures. With stock clients, each failed
 request took 1.0 to 1.2 attempts. The first 1.5 s of a surge are mostly lost: the disk's queue grows
 past the timeout before the overload is recognized. A pipeline also waits for the slowest of three
 disks, while the prediction is for their sum. The cost on the hot path was not measured.

@@ -66,7 +66,7 @@ background work whenever latency recovered, but noise recovers by itself. It als
 - A 256 KiB read is sent as four paced frames, because it occupies a 500 Mbit/s link for 4 ms
   (reasoned; not measured by itself).
 
-`bench/moves sync` on throttled VMs ([conditions](../docs/performance.md#moves)). Cells are the share of the
+`bench/moves sync` on throttled VMs ([conditions](earlier-measurements.md#moves)). Cells are the share of the
 spare bandwidth over the whole sync, and the write p99 relative to that without a move. Each version ran
 on its own VMs, at the same time or one after the other, and not alternately.
 

@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `3a0f0732f77ad5dfad800dd8b06faf542a803e7b`, tagged `baseline`, is the first that passes the [main job](../docs/main-job.md) at full size.
+Commit `3a0f0732f77ad5dfad800dd8b06faf542a803e7b`, tagged `baseline`, is the first that passes the [main job](../docs/benchmarks.md) at full size.
 
     make && bench/main-job
 
@@ -68,14 +68,14 @@ The first full-size run had no wrong answer or lost write, but 623,774 timeouts,
 
 ## An earlier comparison, with `1b35c65d1504`
 
-[Performance](../docs/performance.md#the-main-job-against-the-baseline) has the current comparison. It uses half of these sizes, at which the baseline passes the
+[Performance](earlier-measurements.md#the-main-job-against-the-baseline) has the current comparison. It uses half of these sizes, at which the baseline passes the
 memory gate, so the two tables are not comparable row by row.
 
     # In each checkout, after make
     CANDIDATE/bench/main-job --build-dir build/release --data-dir build \
       --shard-size 256MB --members 1000000 --transfer-rate 50MB --rate 20000
 
-This is the [main job](../docs/main-job.md) at an eighth of its default shard size, on an otherwise idle VM: 32 AMD EPYC cores, 125 GiB, Linux 6.18,
+This is the [main job](../docs/benchmarks.md) at an eighth of its default shard size, on an otherwise idle VM: 32 AMD EPYC cores, 125 GiB, Linux 6.18,
 ext4, loopback. Figures are the median and range of three alternating runs. Each commit uses its own `pinkv-bench`.
 
 | Figure | `baseline` (`3a0f0732f77a`) | Candidate (`1b35c65d1504`) | Change |

@@ -70,7 +70,7 @@ look full just before their leases go.
 ## Writers other than client growth
 
 Only writes that added data respected the reserve, so expiry changes, member removals, large transactions, imports and merges could each take a disk to zero.
-[operations.md](../docs/operations.md#disk-space) lists what each needs now. All verdicts are reasoned.
+[operations.md](../docs/disk-space.md#the-reserve) lists what each needs now. All verdicts are reasoned.
 
 | Option | Verdict |
 | --- | --- |

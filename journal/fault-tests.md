@@ -325,7 +325,7 @@ or wrong answer, and `verify` passed, but **its history failed `unexpected-error
 | d107681 | For two minutes of the read-back, writes stalled for 1.0 to 1.4 s again and again, and `status` showed serving shards as down. Cold reads filled the block queue of the 3,000 IOPS disk. With 4,096 GETs outstanding a lone SET took up to 1.05 s, and both event loops slept in `blk_mq_get_tag` in half of 40 samples. This probably was the unexplained 0.7 s of the second check too. | Reads in flight are limited per node. Neither later read-back had a stall above 1 s. |
 | d107681 | Ten planned failovers reported a timeout of 30 s. Of the eight that were examined, all ran during a clock jump, five with one wrong clock: the planner compared its wall clock with another node's. | None in the later runs |
 | d107681 | A bit flip in an import that the copy was forwarding closed the whole copy. It was synced again, and nothing was lost. | Unchanged, and [documented](../docs/damage.md) |
-| dbe4e40 | A bit flip in a range file's block index closed the whole copy at its restart, with the same outcome | Unchanged, and [documented](../docs/closed-copies.md) |
+| dbe4e40 | A bit flip in a range file's block index closed the whole copy at its restart, with the same outcome | Unchanged, and [documented](../docs/damage.md) |
 | dbe4e40 | A primary whose disk was filled at once revoked its leases, and then answered 484 writes with `ERR the disk is nearly full` in the 1.4 s until it had handed over to a replica with 6 GB free. Clients do not retry that error. | Those writes now [wait for the handover](disk-reserve.md#holding-writes-for-the-handover), and end with `MOVED`. |
 
 ### Stalls at dbe4e40

@@ -3,7 +3,7 @@
 ## Problem
 
 Every earlier figure came from one shard with a node to itself, or from SETs on data that fits in memory. Four copies on a node share its disk budget, its memory and its cores, and that is where
-0.2.0 fails: 3,850 writes/s per shard on throttled disks, against a need of 8,300. [docs/fleet.md](../docs/fleet.md) describes the result.
+0.2.0 fails: 3,850 writes/s per shard on throttled disks, against a need of 8,300. [docs/benchmarks.md](../docs/benchmarks.md) describes the result.
 
 ## Choices
 
@@ -50,7 +50,7 @@ So the throttled fleet carries the rate with no headroom, and the large run was 
 
 ## At 180 nodes
 
-The figures are in [docs/performance.md](../docs/performance.md#the-fleet-at-180-nodes). The cluster was healthy within 35 s of its start, loaded 240 GB in 3.5 minutes, and served 11.5 million requests/s in the closed loop of its warm-up.
+The figures are in [docs/performance.md](earlier-measurements.md#the-fleet-at-180-nodes). The cluster was healthy within 35 s of its start, loaded 240 GB in 3.5 minutes, and served 11.5 million requests/s in the closed loop of its warm-up.
 The warm-up was cut off at 60 s, with 0.136 disk reads per request and still falling. No process exceeded 959 MB of its 1 GB.
 
 The [earlier run](scale.md) had guessed that slow VMs explain the shards that miss the gates, without matching them. At rest:

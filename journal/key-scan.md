@@ -90,7 +90,7 @@ indicative:** CI ran on the same 32 cores, at a load average of 50 to 100, and t
 
 ## On an idle machine
 
-Three alternating runs against 0.2.0 confirm 10× at COUNT 1000, and show its cost: the write p99 during the scan is 5 to 7 ms instead of 2 to 3. [Performance](../docs/performance.md#saturation-scans-and-unions) has the figures.
+Three alternating runs against 0.2.0 confirm 10× at COUNT 1000, and show its cost: the write p99 during the scan is 5 to 7 ms instead of 2 to 3. [Performance](earlier-measurements.md#saturation-scans-and-unions) has the figures.
 
 ## Small pages, and the p99
 

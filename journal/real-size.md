@@ -3,7 +3,7 @@
 ## Problem
 
 Every benchmark had used at most 4 GB per shard, or a few million keys. `bench/moves many-keys` and `large-range` take one shard with 68 slots through a sync, a
-failover, two restarts and a migration, with the default checkpoint settings. [Performance](../docs/performance.md#real-size) has the figures. Both ran once, on a
+failover, two restarts and a migration, with the default checkpoint settings. [Performance](earlier-measurements.md#real-size) has the figures. Both ran once, on a
 development build with the new [loader](index-loading.md) but before the changes to the transfer path.
 
 ## Findings

@@ -128,7 +128,7 @@ These runs were traced, and the first was in a slow minute of its VM.
 
 ## Result
 
-[The manual](../docs/performance.md#writes-per-core-on-a-moving-shard) has three alternating runs of
+[The manual](earlier-measurements.md#writes-per-core-on-a-moving-shard) has three alternating runs of
 `d99ddb67` and `17b41798`. **We expected 60,000 requests/s to pass the gate, as it had in several
 windows above. No rate passed, and a sync lost 4 to 7% of its writes per core.** Only the closed loop
 clearly gained: 41% more writes per second in the median, at about the same CPU time for each.

@@ -19,7 +19,7 @@ A send goes to a worker if the turn has at least four sockets to serve, or if it
 
 ## Results
 
-Three alternating runs of 1 to 1.5 s on an idle 32-core VM. CPU time is the primary's, workers included. [Performance](../docs/performance.md#throughput) has longer runs.
+Three alternating runs of 1 to 1.5 s on an idle 32-core VM. CPU time is the primary's, workers included. [Performance](earlier-measurements.md#throughput) has longer runs.
 
 | Send threads | `cart`, k/s | CPU µs | `set-pipelined`, k/s | CPU µs |
 | --- | --- | --- | --- | --- |

@@ -117,7 +117,7 @@ P1 says that an acknowledged write is on two disks, and the simulator looks for 
 
 The rate did not grow from 1 to 8 loops, and we blamed the shared disk. That was wrong. It stayed flat with 16-byte values at 120 MB/s, and on tmpfs, and eight Valkey
 shards reached only 1.5 to 2 times one. The load generator kept 1,024 requests outstanding over the whole cluster, so the rate was 1,024 divided by the latency.
-The benchmark now gives each shard that many, with uniform keys; [Performance](../docs/performance.md#scaling) has the result.
+The benchmark now gives each shard that many, with uniform keys; [Performance](earlier-measurements.md#scaling) has the result.
 
 The loops share one mutex, the background scheduler's. Locking took 0.2% of a profile with eight loops.
 

@@ -1,4 +1,4 @@
-// The settings of one benchmark run. docs/benchmark.md describes each.
+// The settings of one benchmark run. `pinkv-bench --help` describes each.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The results of a run, as text and as JSON. docs/benchmark.md lists the JSON fields.
+// The results of a run, as text and as JSON. See docs/benchmarks.md.
 #pragma once
 
 #include <string>

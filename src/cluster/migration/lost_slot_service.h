@@ -1,5 +1,5 @@
 // A primary's part in lost slots: it reports them, and ends their loss for `pinkv accept-loss`.
-// See docs/lost-slots.md.
+// See docs/damage.md.
 #pragma once
 
 #include <memory>

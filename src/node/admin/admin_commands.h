@@ -1,4 +1,4 @@
-// The `PINKV <subcommand>` administration command. See docs/operations.md.
+// The `PINKV <subcommand>` administration command. See docs/formats/administration.md.
 #pragma once
 
 #include "node/loops/node_loop.h"

@@ -23,7 +23,7 @@ struct SalvageReport {
   std::vector<SalvagedHandoff> handoffs;
   SlotSet slots;           // Those of `owned_slots` and `handoffs`. The members below cover these.
   uint64_t key_count = 0;  // Without the loss markers.
-  SlotSet lost_slots;      // They may lack keys. See docs/lost-slots.md.
+  SlotSet lost_slots;      // They may lack keys. See docs/damage.md.
   SlotSet damaged_slots;   // They have loss markers.
   SlotSet guessed_slots;   // Some of their markers stand for data that is readable, but unproven.
   // The damage that was met. Another copy may have made up for it.
