@@ -57,3 +57,12 @@ several channels does not even fit the array of EXEC.
 In `bench/throughput commands` on a busy 32-core VM, a PUBLISH without subscribers took 0.43 and
 0.49 µs for 64 bytes, and 27 and 32 µs for 64 KiB. Valkey 9.1 with two replicas, which sends each
 message to every node, took 3.7 µs, and 163 and 182 µs. Delivery to subscribers was not timed.
+
+## The replays of Spring and Redisson
+
+Their first tests were written from memory. Reading the sources (`RedisIndexedSessionRepository`,
+`RedisSessionExpirationPolicy`, `RedissonLock` and `CommandAsyncService`) showed what they lacked.
+Spring reads the setting before it sets `Egx`, and cleans up a set of due sessions each minute.
+Redisson probes `WAIT 0 0` and `WAITAOF 0 0 0`, reads `connected_slaves` and `aof_enabled` from
+`INFO ALL`, and then follows each script with `WAITAOF 1 N`, not with `WAIT 1`. Its unlock records its
+result under a third key. pinkv needed no change. Neither library itself has been run.

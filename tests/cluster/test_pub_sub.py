@@ -268,19 +268,26 @@ def test_the_setting_of_the_node_applies_until_a_client_sets_one(start_cluster, 
 
 def test_commands_of_spring_indexed_sessions(cluster, connect):
     """Those of RedisIndexedSessionRepository at its start, a save, a logout and an expiry."""
-    enable_events(cluster, connect, "gxE")
+    seed = connect(cluster.get_seeds()[0])
+    assert seed.execute_command("config", "get", "notify-keyspace-events")[1] == b""
+    assert seed.execute_command("config", "set", "notify-keyspace-events", "Egx") == "OK"
+    for shard in (0, 1):
+        wait_for_events_setting(connect(cluster.get_primary(shard)["address"]), "gxE")
     subscriber = connect(cluster.get_seeds()[0])
     subscribe(subscriber, "psubscribe", "spring:session:event:0:created:*")
     for event in ("del", "expired"):
         subscribe(subscriber, "subscribe", f"__keyevent@0__:{event}")
     client = cluster.create_client()
+    minute_key, principal_key = "spring:session:expirations:60000", "spring:session:index:alice"
     for session, event in (("first", "del"), ("second", "expired")):
         key, expiry_key = (f"spring:session:sessions:{part}{session}" for part in ("", "expires:"))
         client.execute_command("hmset", key, "maxInactiveInterval", 1)
-        client.execute_command("sadd", "spring:session:expirations:60000", f"expires:{session}")
+        client.execute_command("sadd", principal_key, session)
         client.execute_command("publish", f"spring:session:event:0:created:{session}", session)
         assert read_payloads(subscriber, 1) == [session]
-        client.execute_command("append", expiry_key, "")
+        client.execute_command("sadd", minute_key, f"expires:{session}")
+        client.execute_command("pexpire", minute_key, 10**6)
+        assert client.execute_command("append", expiry_key, "") == 0
         client.execute_command("pexpire", expiry_key, 200 if event == "expired" else 10**6)
         client.execute_command("pexpire", key, 10**6)
         if event == "del":
@@ -291,12 +298,20 @@ def test_commands_of_spring_indexed_sessions(cluster, connect):
         ]
         assert client.execute_command("hgetall", key) == [b"maxInactiveInterval", b"1"]
 
+    # The cleanup of each minute reads the keys that were due, so that a lazy server expires them.
+    due_names = client.execute_command("smembers", minute_key)
+    assert sorted(due_names) == [b"expires:first", b"expires:second"]
+    assert client.execute_command("del", minute_key) == 1
+    for name in due_names:
+        assert client.execute_command("exists", f"spring:session:sessions:{name.decode()}") == 0
+    assert read_payloads(subscriber, 1) == [minute_key]
+
 
 @pytest.mark.parametrize("prefix", ["", "s"])
 def test_commands_of_the_redisson_lock(shared_cluster, prefix):
-    """A waiter subscribes, and the script of the unlock publishes to it."""
+    """The lock waits for the replicas that INFO reports, and the unlock publishes to a waiter."""
     name = f"{prefix}redisson-lock"
-    channel = f"redisson_lock__channel:{{{name}}}"
+    channel, latch = (f"redisson_{part}:{{{name}}}" for part in ("lock__channel", "unlock_latch"))
     lock = """
         local is_free = redis.call('exists', KEYS[1]) == 0
         if not is_free and redis.call('hexists', KEYS[1], ARGV[1]) == 0 then
@@ -304,20 +319,35 @@ def test_commands_of_the_redisson_lock(shared_cluster, prefix):
         end
         redis.call('hincrby', KEYS[1], ARGV[1], 1)
         redis.call('pexpire', KEYS[1], 300000)"""
-    unlock = "redis.call('del', KEYS[1]); redis.call(ARGV[1], KEYS[2], 0)"
+    unlock = """
+        local earlier_result = redis.call('get', KEYS[3])
+        if earlier_result then return tonumber(earlier_result) end
+        redis.call('del', KEYS[1])
+        redis.call(ARGV[1], KEYS[2], 0)
+        redis.call('set', KEYS[3], 1, 'px', 300000)
+        return 1"""
     with (
         shared_cluster.connect_to_primary(name) as client,
         shared_cluster.connect_to_primary(name) as waiter,
     ):
         assert client.execute_command("pubsub", "shardnumsub") == []
-        replies = client.execute_pipeline([("eval", lock, 1, name, "owner"), ("wait", 1, 0)])
-        assert replies[0] is None
-        assert replies[1] >= 1
+        probes = client.execute_pipeline([("wait", 0, 0), ("waitaof", 0, 0, 0)])
+        assert [type(reply) for reply in probes] == [int, list]
+        info = client.execute_command("info", "all")
+        assert b"\r\naof_enabled:1\r\n" in info
+        assert b"\r\nconnected_slaves:2\r\n" in info
+        wait = ("waitaof", 1, 2, 0)
+        assert client.execute_pipeline([("eval", lock, 1, name, "owner"), wait]) == [None, [1, 2]]
         subscribe(waiter, f"{prefix}subscribe", channel)
-        assert client.execute_command("eval", lock, 1, name, "waiter") > 0
-        client.execute_command("eval", unlock, 2, name, channel, f"{prefix}publish")
+        ttl, copy_counts = client.execute_pipeline([("eval", lock, 1, name, "waiter"), wait])
+        assert ttl > 0
+        assert copy_counts == [1, 2]
+        unlock_request = ("eval", unlock, 3, name, channel, latch, f"{prefix}publish")
+        assert client.execute_pipeline([unlock_request, wait]) == [1, [1, 2]]
         assert read_payloads(waiter, 1) == ["0"]
         assert client.execute_command("eval", lock, 1, name, "waiter") is None
+        assert client.execute_command(*unlock_request) == 1
+        assert client.execute_command("hkeys", name) == [b"waiter"]
 
 
 @pytest.mark.parametrize("field_count", [2, 500])
