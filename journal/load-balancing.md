@@ -118,3 +118,17 @@ minutes every node had one or two. That did not prevent backlogs: with colder ca
 0.155 reads per request, which is all of the fleet's IOPS, and five shards on nodes with two primaries
 were still 9 to 30 s behind at the end. There is no run on the same VMs without the flag, so it is open
 how much of that the emptied nodes and the cold caches of the returning primaries caused.
+
+**The second version was wrong when all machines are slow.** A node compared its steal time with a
+fixed 25%. On a busy hypervisor every node of a test cluster raised the warning, and machines just
+above the threshold gave their primaries to machines just below it, which cost the caches and gained
+nothing.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| The planner ignores the flag if most nodes have it | Rejected. Nodes around the threshold still differ, and each still warns. |
+| A second flag at 15%, and none is starved while most have that | Rejected. A machine at 70% among others at 16% would keep its primaries. |
+| **Each node publishes its steal time, and is starved at 25 points above the median of the other hosts** | Chosen. The published value is rounded down to a multiple of 10 and falls only after two minutes, so a noisy machine writes to etcd a few times in that period, and a quiet one never. |
+
+The excess has to last five samples, because the other nodes publish a common increase a second or two
+later. A cluster on one host has nobody to compare with, and never raises the condition.

@@ -245,11 +245,7 @@ def test_certificate_renewed_by_a_symbolic_link_outlives_the_old_one(
     assert client.execute_command("INCR", "key") == 2
 
     wait_until(publish_certificate("third", timedelta(days=1)), "the renewed certificate")
-    # A busy hypervisor can raise `cpu_starved` at any time.
-    wait_until(
-        lambda: all(item["name"] == "cpu_starved" for item in cluster.get_status()["conditions"]),
-        "the conditions are cleared",
-    )
+    wait_until(lambda: not cluster.get_status()["conditions"], "the conditions are cleared")
     cluster.restart_node(cluster.get_primary(0)["node"])
     cluster.wait_until_healthy()
     assert cluster.create_client().execute_command("INCR", "key") == 3

@@ -80,7 +80,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies, host_id,
                                                 boot_id, stop_id, max_copy_count, is_memory_low,
-                                                is_cpu_starved)
+                                                is_cpu_starved, stolen_cpu_percent)
 
 // An array, because every listing of the prefix includes all reservations.
 void to_json(Json& output, const PortReservation& reservation) {

@@ -100,6 +100,8 @@ struct NodeRecord {
   // writes these two, from format level 5 on.
   uint32_t max_copy_count = 0;
   bool is_memory_low = false;  // That many copies are placed on it.
+  // Its machine's recent steal time, rounded down. From format level 5 on.
+  uint32_t stolen_cpu_percent = 0;
 
   bool operator==(const NodeRecord&) const = default;
 };

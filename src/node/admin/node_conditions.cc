@@ -133,7 +133,10 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;
   record.is_overloaded = node.is_overloaded;
-  if (loop.cluster.view()->IsFormatLevel5Enabled()) record.max_copy_count = node.max_copy_count;
+  if (loop.cluster.view()->IsFormatLevel5Enabled()) {
+    record.max_copy_count = node.max_copy_count;
+    record.stolen_cpu_percent = node.stolen_cpu_percent;
+  }
   record.is_memory_low =
       record.max_copy_count > 0 &&
       CountPlacedCopies(*loop.cluster.view(), record.name) >= record.max_copy_count;

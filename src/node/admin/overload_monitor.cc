@@ -1,6 +1,10 @@
 #include "node/admin/overload_monitor.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/condition.h"
+#include "cluster/metadata/failure_domains.h"
 #include "node/loops/node_loop.h"
 
 namespace pinkv {
@@ -18,10 +22,13 @@ constexpr double kMinReadCap = 500;
 constexpr int kFailedSampleScore = 3;
 constexpr int kOverloadScore = 9;
 constexpr int kMaxScore = 15;
-// Above this ratio of steal time, the p99 of a primary is several times that of the others.
-constexpr double kStarvedRatio = 0.25;
+// With this much more steal time, the p99 of a primary is several times that of the others.
+constexpr uint32_t kStarvedExcessPercent = 25;
+// In that time the other nodes publish an increase that affects them too.
+constexpr uint64_t kMinStarvedSampleCount = 5;
+constexpr uint32_t kPublishedPercentStep = 10;
 // Each return of the primaries costs their caches, so the machine has to stay below it for long.
-constexpr double kRecoveredRatio = 0.15;
+constexpr uint32_t kRecoveredExcessPercent = 15;
 constexpr Duration kStarvationRecoveryTime = 2min;
 
 // Fails if a copy does not store within kMaxLogWriteTime what it has appended now.
@@ -62,30 +69,68 @@ Task<Status> TakeSample(NodeLoop& loop) {
   co_return {};
 }
 
+// The median NodeRecord::stolen_cpu_percent of the live nodes on other hosts, if any reports one.
+std::optional<uint32_t> ComputeUsualStolenPercent(const ClusterView& view,
+                                                  const std::string& name) {
+  const auto own = view.nodes.find(name);
+  if (own == view.nodes.end() || !view.IsFormatLevel5Enabled()) return std::nullopt;
+  const NodeLocation location = GetLocation(view, own->second.record);
+  std::vector<uint32_t> percentages;
+  for (const auto& [other_name, other] : view.nodes) {
+    if (other.record.is_retired || other.record.is_down ||
+        ShareDomain(FailureDomain::kHost, location, GetLocation(view, other.record))) {
+      continue;
+    }
+    percentages.push_back(other.record.stolen_cpu_percent);
+  }
+  if (percentages.empty()) return std::nullopt;
+  const auto median = percentages.begin() + std::ssize(percentages) / 2;
+  std::ranges::nth_element(percentages, median);
+  return *median;
+}
+
+// A move helps only if other machines are faster, so a node compares its steal time with theirs.
 class StarvationMonitor {
  public:
-  explicit StarvationMonitor(NodeState& node)
-      : node_(node),
-        condition_(node.conditions.GetNodeScope(), "cpu_starved", Severity::kWarning) {}
+  explicit StarvationMonitor(NodeLoop& loop)
+      : loop_(loop),
+        condition_(loop.node.conditions.GetNodeScope(), "cpu_starved", Severity::kWarning) {}
 
   void TakeSample(MonotonicTime now) {
-    const double ratio = node_.stolen_cpu_ratio;
-    if (ratio >= kRecoveredRatio) recovery_time_ = now + kStarvationRecoveryTime;
-    if (ratio >= kStarvedRatio) {
+    const auto percent = static_cast<uint32_t>(std::lround(100 * loop_.node.stolen_cpu_ratio));
+    UpdatePublishedPercent(percent, now);
+    const uint32_t usual_percent =
+        ComputeUsualStolenPercent(*loop_.cluster.view(), loop_.node.options.name).value_or(percent);
+    if (percent >= usual_percent + kRecoveredExcessPercent) {
+      recovery_time_ = now + kStarvationRecoveryTime;
+    }
+    const bool is_starved = percent >= usual_percent + kStarvedExcessPercent;
+    starved_sample_count_ = is_starved ? starved_sample_count_ + 1 : 0;
+    if (starved_sample_count_ >= kMinStarvedSampleCount) {
       condition_.Raise(
-          fmt::format("the hypervisor withholds {:.0f}% of the CPU time, so the "
-                      "node's primaries move away",
-                      100 * ratio));
+          fmt::format("the hypervisor withholds {}% of the CPU time, and under {}% on at least "
+                      "half of the other machines, so the node's primaries move away",
+                      percent, usual_percent + kPublishedPercentStep));
     } else if (now >= recovery_time_) {
       condition_.Clear();
     }
-    node_.is_cpu_starved = condition_.is_raised();
+    loop_.node.is_cpu_starved = condition_.is_raised();
   }
 
  private:
-  NodeState& node_;
+  // The value is coarse and falls late, because each change is a write to etcd.
+  void UpdatePublishedPercent(uint32_t percent, MonotonicTime now) {
+    const uint32_t rounded_percent = percent - percent % kPublishedPercentStep;
+    if (rounded_percent < loop_.node.stolen_cpu_percent && now < decrease_time_) return;
+    loop_.node.stolen_cpu_percent = rounded_percent;
+    decrease_time_ = now + kStarvationRecoveryTime;
+  }
+
+  NodeLoop& loop_;
   Condition condition_;
+  uint64_t starved_sample_count_ = 0;
   MonotonicTime recovery_time_;
+  MonotonicTime decrease_time_;
 };
 
 }  // namespace
@@ -93,7 +138,7 @@ class StarvationMonitor {
 Task<> MonitorOverload(NodeLoop& control_loop) {
   Condition condition(control_loop.node.conditions.GetNodeScope(), "overloaded",
                       Severity::kWarning);
-  StarvationMonitor starvation(control_loop.node);
+  StarvationMonitor starvation(control_loop);
   int score = 0;
   while (true) {
     const Status status = co_await TakeSample(control_loop);

@@ -64,6 +64,7 @@ struct NodeState {
   std::atomic<uint64_t> resident_bytes = 0;
   std::atomic<bool> is_disk_failed = false;
   std::atomic<double> stolen_cpu_ratio = 0;  // Of the time that the machine has recently asked for.
+  std::atomic<uint32_t> stolen_cpu_percent = 0;  // See NodeRecord::stolen_cpu_percent.
   std::atomic<bool> is_cpu_starved = false;
   std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
   std::atomic<bool> is_overloaded = false;

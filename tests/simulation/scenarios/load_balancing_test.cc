@@ -159,6 +159,27 @@ TEST(LoadBalancingScenario, PrimariesLeaveAStarvedMachineUntilItHasLongRecovered
   scenario.HealAndCheckConvergence();
 }
 
+TEST(LoadBalancingScenario, OnlyAMachineWithMoreStealTimeThanTheOthersIsStarved) {
+  LoadedFleet scenario("steal time everywhere");
+  const auto count_starved_nodes = [&] {
+    return std::ranges::count_if(scenario.GetView().nodes, [](const auto& entry) {
+      return entry.second.record.is_cpu_starved;
+    });
+  };
+  for (const double base_ratio : {0.2, 0.5}) {
+    double ratio = base_ratio;
+    for (SimulatedNode& node : scenario.nodes()) node.ReportStolenCpuRatio(ratio += 0.02);
+    scenario.ExpectNoMoveFor(20s);
+    EXPECT_EQ(count_starved_nodes(), 0);
+  }
+  SimulatedNode& node = scenario.FindNodeWithTwoPrimaries();
+  node.ReportStolenCpuRatio(0.8);
+  scenario.RunUnderLoad(20s);
+  EXPECT_EQ(count_starved_nodes(), 1);
+  EXPECT_THAT(scenario.ListPrimaries(node), testing::IsEmpty());
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SlowDiskScenario, WritesResumeElsewhereWithinTwoSeconds) {
   for (const auto& [writer_count, think_time] :
        {std::pair(1, 200ms), std::pair(1, 1ms), std::pair(32, 5ms)}) {
