@@ -12,7 +12,7 @@ from pathlib import Path
 from benchmarks.fleet.barrier import Barrier
 from benchmarks.fleet.generators import STEP_TIMEOUT_SECONDS, LocalGenerators
 from benchmarks.fleet.layout import Fleet
-from benchmarks.fleet.measurements import Measurements, Span, get_span
+from benchmarks.fleet.measurements import Measurements, Placement, Span, get_span
 from benchmarks.fleet.monitor import Monitor
 from benchmarks.fleet.phases import MoveResult, Phase, Task, parse_phase, run_moves
 from benchmarks.fleet.report import TrialReport
@@ -60,6 +60,13 @@ def _describe_phase(name: str, span: Span, tasks: Sequence[Task]) -> JsonObject:
     return {"name": name, "span": span, "tasks": list(map(vars, tasks))}
 
 
+def _list_shard_ids(shards: Sequence[JsonObject], placements: Sequence[Placement]) -> list[int]:
+    """`shards` are those before the trial. A resize adds the others in the order of their ids."""
+    shard_ids = [shard["id"] for shard in sorted(shards, key=itemgetter("slots"))]
+    id_count = max(len(primaries) for _, primaries, _, _ in placements)
+    return [*shard_ids, *range(max(shard_ids) + 1, id_count)]
+
+
 class Driver:
     """Only the first load host evaluates the gates. The others return empty Results."""
 
@@ -75,6 +82,7 @@ class Driver:
         self._server_indexes = range(len(fleet.server_hosts))[host_index :: len(fleet.load_hosts)]
         self._generators = generators
         self._link_limit = link_limit
+        self._closed_loop_rate: float | None = None
         self._barrier = Barrier(fleet, host_index, resources)
 
     def run_steps(self, steps: Sequence[Step]) -> bool:
@@ -183,9 +191,11 @@ class Driver:
         return results
 
     @contextmanager
-    def _run_load(self, write_rate: int) -> Iterator[None]:
+    def _run_load(self, write_rate: int, phases: Sequence[Phase] = ()) -> Iterator[None]:
         with ExitStack() as resources:
-            self._generators.start_processes(resources, *_LOAD_FLAGS, write_rate=write_rate)
+            self._generators.start_processes(
+                resources, *_LOAD_FLAGS, write_rate=write_rate, phases=phases
+            )
             for process in self._generators.processes:
                 process.wait_for_measurement(STEP_TIMEOUT_SECONDS)
             self._barrier.wait_for_all_hosts()
@@ -264,7 +274,7 @@ class Driver:
             shards = fleet.cluster.get_status()["shards"] if barrier.is_first_host else []
             if barrier.is_first_host:
                 monitor.start_status_polling()
-            resources.enter_context(self._run_load(write_rate))
+            resources.enter_context(self._run_load(write_rate, phases))
             time.sleep(_RAMP_SECONDS)
             moves = [self._run_phase(phase) for phase in phases]
             reports = self._stop_load()
@@ -275,14 +285,16 @@ class Driver:
         measurements = replace(
             measurements,
             reports=reports,
-            shard_ids=[shard["id"] for shard in sorted(shards, key=itemgetter("slots"))],
+            shard_ids=_list_shard_ids(shards, monitor.placements),
             phases=[
                 _describe_phase(phase.name, get_span(window), move.tasks if move else [])
                 for phase, window, move in zip(phases, reports[0]["phases"][1:], moves, strict=True)
             ],
         )
         path = self._save_measurements(measurements, write_rate or "closed")
-        report = TrialReport(fleet, measurements, idle_span, self._link_limit)
+        report = TrialReport(
+            fleet, measurements, idle_span, self._link_limit, self._closed_loop_rate
+        )
         total = Results(load_reports=reports)
         for index, (phase, move) in enumerate(zip(phases, moves, strict=True), start=1):
             results = report.evaluate_phase(index, phase, move)
@@ -290,6 +302,8 @@ class Driver:
             print_lines([*gates, *results.figures])
             total.gates += gates
             total.figures += results.figures
+        if not write_rate:
+            self._closed_loop_rate = total.get_value("writes_per_shard")
         path.with_suffix(".txt").write_text(report.format_timeline(phases))
         total.gates += self._check_answers(reports).gates
         print_lines([f"  each second: {path.with_suffix('.txt')}"])

@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 
 from benchmarks.fleet.layout import Fleet
+from benchmarks.fleet.phases import Phase
 from harness import CommandError, JsonObject, LoadGenerator
 
 STEP_TIMEOUT_SECONDS = 3600
@@ -15,6 +16,10 @@ _GENERATORS_PER_GROUP = 2
 _WRITE_FRACTION = 0.575
 # A hot shard has three times the mean load. The additional keys fit in its cache.
 _HOT_SHARD_EXTRA_LOAD = 2
+# In the phases "hot" and "sale", as multiples of the mean load.
+_HOT_PHASE_LOAD = 20
+_SALE_LOAD = 7
+_HOT_GENERATOR_NAME = "hot"
 _HOT_SHARD_KEY_COUNT = 10_000
 # Relative to a shard's requests. It is the leaderboard's share of the workload "mixed".
 _LEADERBOARD_LOAD = 0.2
@@ -34,6 +39,13 @@ class Generator:
     workload: str = "cart,session"
     connection_count: int = _CONNECTION_COUNT
 
+    def compute_request_rate(self, write_rate: int, actions: Sequence[str] = ()) -> int:
+        """`write_rate` is that of a mean shard outside a sale. `actions` are those of a phase."""
+        factor = _SALE_LOAD if "sale" in actions else 1
+        is_hot = self.name == _HOT_GENERATOR_NAME and "hot" in actions
+        load_ratio = _HOT_PHASE_LOAD - factor if is_hot else factor * self.load_ratio
+        return round(write_rate * load_ratio / _WRITE_FRACTION)
+
 
 def list_generators(fleet: Fleet, has_hot_spots: bool) -> list[Generator]:
     """The hot spots are the last shard, and a leaderboard on the one before it."""
@@ -49,7 +61,13 @@ def list_generators(fleet: Fleet, has_hot_spots: bool) -> list[Generator]:
         # Each connection has the same load as elsewhere. Otherwise its depth would limit the rate.
         count = _HOT_SHARD_EXTRA_LOAD * _GENERATORS_PER_GROUP * _CONNECTION_COUNT
         generators.append(
-            Generator("hot", shard_ids[-1:], _HOT_SHARD_EXTRA_LOAD, flags, connection_count=count)
+            Generator(
+                _HOT_GENERATOR_NAME,
+                shard_ids[-1:],
+                _HOT_SHARD_EXTRA_LOAD,
+                flags,
+                connection_count=count,
+            )
         )
         flags = (f"--members={fleet.shard_size // _SHARD_BYTES_PER_MEMBER}",)
         generators.append(
@@ -79,13 +97,16 @@ class LocalGenerators:
         self._generators = list(enumerate(generators))[host_count - 1 - host_index :: host_count]
         self.processes: list[LoadGenerator] = []
 
-    def start_processes(self, resources: ExitStack, *flags: str, write_rate: int = 0) -> None:
+    def start_processes(
+        self, resources: ExitStack, *flags: str, write_rate: int = 0, phases: Sequence[Phase] = ()
+    ) -> None:
         """`write_rate` is per mean shard and second. Zero selects a closed loop."""
         fleet = self._fleet
         self.processes = []
         for index, generator in self._generators:
             directory = fleet.data_directory / generator.name
             directory.mkdir(exist_ok=True)
+            phase_rates = [generator.compute_request_rate(write_rate, p.actions) for p in phases]
             generator_flags = (
                 f"--seed={fleet.cluster.seeds}",
                 f"--workload={generator.workload}",
@@ -94,7 +115,8 @@ class LocalGenerators:
                 f"--slots={fleet.format_initial_slots(generator.shard_ids)}",
                 f"--connections={generator.connection_count}",
                 f"--loaded-servers={len(generator.shard_ids)}",
-                f"--rate={round(write_rate * generator.load_ratio / _WRITE_FRACTION)}",
+                f"--rate={generator.compute_request_rate(write_rate)}",
+                *(f"--phase-rates={rate}" for rate in phase_rates if rate),
                 f"--model-file={directory / 'model'}",
                 *generator.dataset_flags,
             )

@@ -24,7 +24,7 @@ Endpoint = tuple[str, int]
 
 @dataclass(frozen=True)
 class Fleet:
-    """Server i runs the node n{i} in zone i mod 3. Servers beyond a multiple of 3 are spares.
+    """Server i runs the node n{i} in zone i mod 3. Servers beyond `node_count` are spares.
 
     The first load host also runs etcd, starts the moves and prints the results.
     """
@@ -37,10 +37,13 @@ class Fleet:
     data_directory: Path
     output_directory: Path
     node_flags: tuple[str, ...] = ()
+    min_spare_count: int = 0
+    # Has the backups and the archive.
+    store_url: str = ""
 
     @property
     def node_count(self) -> int:
-        return len(self.server_hosts) // ZONE_COUNT * ZONE_COUNT
+        return (len(self.server_hosts) - self.min_spare_count) // ZONE_COUNT * ZONE_COUNT
 
     @property
     def shard_count(self) -> int:

@@ -77,7 +77,7 @@ class Measurements:
     reports: Sequence[JsonObject]
     servers: Mapping[str, JsonObject]
     placements: Sequence[Placement]
-    # The generators number the shards by their lowest slots.
+    # The generators number the shards by their lowest slots, and added shards as they appear.
     shard_ids: Sequence[int]
     load_hosts: Mapping[str, JsonObject] = field(default_factory=dict)
     # Each has a "name", a "span", and its "tasks" with the fields of `Task`.
@@ -108,14 +108,14 @@ class Measurements:
         return rates
 
     def get_primaries(self, unix_time: float) -> list[str]:
-        """Returns the node of each shard index."""
-        primaries = self._get_placement(unix_time)[1]
-        return [primaries[shard_id] for shard_id in self.shard_ids]
+        """Returns the node of each shard index, or "" if the shard does not exist then."""
+        primaries = dict(enumerate(self._get_placement(unix_time)[1]))
+        return [primaries.get(shard_id, "") for shard_id in self.shard_ids]
 
     def get_copies(self, unix_time: float) -> list[list[str]]:
         """Returns the nodes of each shard index, with the primary first."""
-        copies = self._get_placement(unix_time)[3]
-        return [copies[shard_id] for shard_id in self.shard_ids]
+        copies = dict(enumerate(self._get_placement(unix_time)[3]))
+        return [copies.get(shard_id, []) for shard_id in self.shard_ids]
 
     def list_violations(self, limits: LatencyLimits, span: Span) -> list[Span]:
         """Returns the intervals in which a shard exceeds a limit or acknowledges no write."""

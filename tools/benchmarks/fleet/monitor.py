@@ -20,6 +20,7 @@ _USAGE_INTERVAL_SECONDS = 0.75
 _PROBE_TIMEOUT_SECONDS = 1
 # `pinkv status` queries every node.
 _STATUS_NODES_PER_SECOND = 40
+_ABSENT_SHARD: JsonObject = {"copies": [], "placement": []}
 
 
 class Monitor:
@@ -82,6 +83,9 @@ class Monitor:
 
     def _sample_placement(self) -> None:
         shards = self._fleet.cluster.get_status()["shards"]
+        shards_by_id = {shard["id"]: shard for shard in shards}
+        # A resize can leave a gap in the ids.
+        shards = [shards_by_id.get(index, _ABSENT_SHARD) for index in range(max(shards_by_id) + 1)]
         primaries = [
             next((copy["node"] for copy in shard["copies"] if copy["role"] == "primary"), "")
             for shard in shards

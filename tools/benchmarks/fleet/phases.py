@@ -9,14 +9,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 
-from benchmarks.fleet.layout import Fleet
+from benchmarks.fleet.layout import COPIES_PER_NODE, ZONE_COUNT, Fleet
 from benchmarks.fleet.measurements import list_copy_nodes
 from harness import CommandError, JsonObject, wait_until
 from harness.resp import SLOT_COUNT
 
 # The duration of a phase that only waits, and the timeout of a move.
-_MOVE_NAMES = ("replace", "migrate", "rebalance", "loss")
-_DEFAULT_SECONDS = {"steady": 20, "fault": 120, **dict.fromkeys(_MOVE_NAMES, 600)}
+_WAIT_SECONDS = {"steady": 20, "fault": 120, "sale": 60, "hot": 60}
+_MOVE_NAMES = ("replace", "migrate", "rebalance", "loss", "grow", "shrink", "backup", "archive")
+_DEFAULT_SECONDS = {**_WAIT_SECONDS, **dict.fromkeys(_MOVE_NAMES, 600)}
 _MIGRATED_FRACTION = 0.25
 _LOSS_TIMEOUT_SECONDS = 300
 
@@ -65,7 +66,7 @@ class MoveResult:
 def parse_phase(text: str) -> Phase:
     match = re.fullmatch(r"([a-z+]+)(?:=([1-9]\d*))?", text)
     actions = tuple(match[1].split("+")) if match else ()
-    if match and (match[1] in _DEFAULT_SECONDS or set(actions) <= set(_MOVE_NAMES)):
+    if match and (set(actions) <= set(_WAIT_SECONDS) or set(actions) <= set(_MOVE_NAMES)):
         return Phase(actions, int(match[2] or _DEFAULT_SECONDS[actions[0]]))
     names = ", ".join(_DEFAULT_SECONDS)
     raise argparse.ArgumentTypeError(f"{text!r} is not NAME[=SECONDS], with a NAME of {names}")
@@ -108,11 +109,13 @@ def _find_lost_node(fleet: Fleet) -> str | None:
 
 
 def _describe_operation(operation: JsonObject, status: JsonObject) -> Task:
-    shard = next(item for item in status["shards"] if item["id"] == operation["shard"])
+    shard_id = operation["shard"]
+    shards = (shard for shard in status["shards"] if shard["id"] == shard_id)
+    nodes = (node for shard in shards for node in list_copy_nodes(shard))
     return Task(
         operation["type"],
-        f"of shard {shard['id']}" if operation["type"] == "sync" else f"to shard {shard['id']}",
-        operation["target_node"] or list_copy_nodes(shard)[0],
+        f"of shard {shard_id}" if operation["type"] == "sync" else f"to shard {shard_id}",
+        operation["target_node"] or next(nodes, ""),
         operation["created_at"] / 1000,
         (operation["finished_at"] or status["time"]) / 1000,
         operation["bytes_done"],
@@ -131,6 +134,14 @@ def _plan_commands(fleet: Fleet, action: str, status: JsonObject) -> list[tuple[
         return [_plan_replacement(status)]
     if action == "rebalance":
         return [("rebalance",)]
+    if action == "grow":
+        return [("resize", "--shards", len(fleet.server_hosts) * COPIES_PER_NODE // ZONE_COUNT)]
+    if action == "shrink":
+        spares = (f"n{index}" for index in range(fleet.node_count, len(fleet.server_hosts)))
+        return [("resize", "--shards", fleet.shard_count, "--drain", ",".join(spares))]
+    if action in ("backup", "archive"):
+        command = ("backup",) if action == "backup" else ("archive", "start")
+        return [(*command, "--url", f"{fleet.store_url}/{action}")]
     slot_count = round(_MIGRATED_FRACTION * SLOT_COUNT / fleet.shard_count)
     pairs = (status["shards"][group.start : group.start + 2] for group in fleet.list_shard_groups())
     return [_plan_migration(pair, slot_count) for pair in pairs]
@@ -152,7 +163,7 @@ def run_moves(fleet: Fleet, phase: Phase) -> MoveResult:
     end_times: dict[tuple[object, ...], float] = {}
 
     def run_command(arguments: tuple[object, ...]) -> str:
-        flags = ("--wait", "--seed", fleet.cluster.seeds)
+        flags = ("--seed", fleet.cluster.seeds, *(() if arguments[0] == "backup" else ("--wait",)))
         try:
             result = fleet.build.run_pinkv(*arguments, *flags, check=False, timeout=phase.seconds)
         except subprocess.TimeoutExpired:

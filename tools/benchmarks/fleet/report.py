@@ -25,6 +25,7 @@ _RECOVERY_LIMIT_SECONDS = 5
 _EVEN_LOAD_LIMIT_SECONDS = 60
 _MOVE_BYTES_PER_SECOND = 150e6
 _MOVE_SHARE_OF_SPARE_LINK = 0.8
+_MIN_GOODPUT_FRACTION = 0.9
 _MAX_TABLE_ROW_COUNT = 12
 _COLUMN_WIDTH = 10
 
@@ -37,14 +38,23 @@ def _format_row(cells: Iterable[object]) -> str:
 
 
 class TrialReport:
-    """`idle_span` precedes the load. `link_limit` is a throttled server's bytes per second."""
+    """`idle_span` precedes the load. `link_limit` is a throttled server's bytes per second.
+
+    `closed_loop_rate` is the writes/s per shard of an earlier closed loop, if one has run.
+    """
 
     def __init__(
-        self, fleet: Fleet, measurements: Measurements, idle_span: Span, link_limit: int | None
+        self,
+        fleet: Fleet,
+        measurements: Measurements,
+        idle_span: Span,
+        link_limit: int | None,
+        closed_loop_rate: float | None = None,
     ) -> None:
         self._fleet = fleet
         self._measurements = measurements
         self._link_limit = link_limit
+        self._closed_loop_rate = closed_loop_rate
         # Each server's best second, so that the pauses of a machine cannot widen the gates.
         seconds = [
             (start, start + 1) for start in range(math.ceil(idle_span[0]), int(idle_span[1]))
@@ -70,7 +80,10 @@ class TrialReport:
         self._print_tables(shards, usage, span)
 
         results = Results(figures=self._list_figures(windows, shards, usage, span))
-        if phase.name == "fault" or "loss" in phase.actions:
+        if "sale" in phase.actions:
+            self._add_sale_results(results)
+            return results
+        if "fault" in phase.actions or "loss" in phase.actions:
             self._add_fault_results(results, span)
             if move:
                 self._add_move_results(results, move)
@@ -200,6 +213,13 @@ class TrialReport:
                 min_rate = min(min_rate, _MOVE_SHARE_OF_SPARE_LINK * spare_rate)
             condition = f"the replacement runs at {min_rate / 1e6:.0f} MB/s"
             results.gates.append(Gate(condition, rate >= min_rate, f"{rate / 1e6:.0f} MB/s"))
+
+    def _add_sale_results(self, results: Results) -> None:
+        if self._closed_loop_rate:
+            fraction = results.get_value("writes_per_shard") / self._closed_loop_rate
+            condition = f"goodput is {_MIN_GOODPUT_FRACTION:.0%} of the closed loop's"
+            holds = fraction >= _MIN_GOODPUT_FRACTION
+            results.gates.append(Gate(condition, holds, f"{fraction:.0%}"))
 
     def _add_fault_results(self, results: Results, span: Span) -> None:
         """A fault that leaves the probe server running starts with the first violation."""

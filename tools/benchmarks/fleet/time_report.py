@@ -221,6 +221,8 @@ class PhaseTimeReport:
         for index, shard in sorted(
             shards.items(), key=lambda item: float(item[1]["writes"]["p99_ms"])
         ):
+            if not copies[index]:
+                continue
             rates = usage[copies[index][0]]
             values = [
                 *(shard["writes"][name] for name in ("per_second", "p50_ms", "p99_ms", "p999_ms")),

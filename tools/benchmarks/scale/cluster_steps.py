@@ -85,3 +85,25 @@ def run_moves(
             Figure("replacement_ended_after", replacement.result(), "s"),
             Figure("drain_ended_after", drain.result(), "s"),
         ]
+
+
+def run_resizes(
+    cluster: RunningCluster, grown_shard_count: int, new_nodes: Sequence[str]
+) -> list[Figure]:
+    """Grows onto `new_nodes`, which are starting, and shrinks back by draining them."""
+
+    def are_new_nodes_up() -> bool:
+        nodes = cluster.get_status()["nodes"]
+        return set(new_nodes) <= {node["name"] for node in nodes if node["up"]}
+
+    def time_resize(name: str, *flags: object) -> Figure:
+        start_time = time.monotonic()
+        cluster.run_admin_command("resize", *flags, "--wait")
+        return Figure(name, time.monotonic() - start_time, "s")
+
+    wait_until(are_new_nodes_up, "the new nodes are up", interval=0.5)
+    shard_count = len(cluster.get_status()["shards"])
+    return [
+        time_resize("growth", "--shards", grown_shard_count),
+        time_resize("shrink", "--shards", shard_count, "--drain", ",".join(new_nodes)),
+    ]

@@ -4,35 +4,53 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmarks.results import Figure, print_lines
-from benchmarks.scale.cluster_steps import RunningCluster, measure_control_plane, run_moves
+from benchmarks.scale.cluster_steps import (
+    RunningCluster,
+    measure_control_plane,
+    run_moves,
+    run_resizes,
+)
 from benchmarks.scale.control_plane import fetch_etcd_metrics, measure_node_usage, read_etcd_metric
 from benchmarks.scale.load import build_load_flags, summarize_reports
 from harness import Build, LoadGenerator, reserve_ports, wait_until
 from harness.ports import LOOPBACK_HOST
 from harness.process import run_process
 
+SCENARIOS = ("zone_loss", "etcd_outage", "moves", "resizes")
 _ZONE_COUNT = 3
 _ZONE_OUTAGE_SECONDS = 12
+_ETCD_OUTAGE_SECONDS = 24
 _NODE_FLAGS = ("--threads=1", "--memory=96MiB", "--segment-size=256KiB")
 _LOAD_FLAGS = ("--duration=1h", "--threads=2", "--connections=2")
 
 
+def _count_grown(count: int) -> int:
+    return count + count // 3
+
+
 class LoopbackCluster:
-    """Node n{i} is in zone i mod 3. Node n{node_count} is the spare."""
+    """Node n{i} is in zone i mod 3. Node n{node_count} is the spare. A resize adds more."""
 
     def __init__(
-        self, build: Build, node_count: int, shard_count: int, resources: ExitStack
+        self,
+        build: Build,
+        node_count: int,
+        shard_count: int,
+        resources: ExitStack,
+        log_directory: Path | None,
     ) -> None:
         self._resources = resources
         self._directory = Path(resources.enter_context(tempfile.TemporaryDirectory("-scale")))
+        self._log_directory = log_directory or self._directory
+        self._log_directory.mkdir(parents=True, exist_ok=True)
         # Two ports for each copy, of which a node may temporarily have twice its share.
         stride = 14 + 12 * shard_count // node_count
-        ports = resources.enter_context(reserve_ports((node_count + 2) * stride))
+        ports = resources.enter_context(reserve_ports((_count_grown(node_count) + 2) * stride))
         self._node_ports = ports[stride::stride]
         urls = [f"http://{LOOPBACK_HOST}:{port}" for port in ports[: 2 * _ZONE_COUNT]]
         self.etcd_urls, self._etcd_peer_urls = urls[:_ZONE_COUNT], urls[_ZONE_COUNT:]
@@ -67,6 +85,24 @@ class LoopbackCluster:
         time.sleep(_ZONE_OUTAGE_SECONDS)
         for process in processes:
             process.send_signal(signal.SIGCONT)
+
+    def run_without_etcd(self) -> None:
+        """Pauses all of etcd. Meanwhile it kills a node with a primary, and starts it again."""
+        name = next(
+            copy["node"]
+            for copy in self.client.get_status()["shards"][-1]["copies"]
+            if copy["role"] == "primary"
+        )
+        index = int(name.removeprefix("n"))
+        for member in self._etcd_members:
+            member.send_signal(signal.SIGSTOP)
+        time.sleep(_ETCD_OUTAGE_SECONDS / 3)
+        self.nodes[index].kill()
+        time.sleep(_ETCD_OUTAGE_SECONDS / 3)
+        self.start_node(index)
+        time.sleep(_ETCD_OUTAGE_SECONDS / 3)
+        for member in self._etcd_members:
+            member.send_signal(signal.SIGCONT)
 
     def run_under_load(self, name: str, rate: int, step: Callable[[], None]) -> bool:
         """Prints the gates and figures of the load. Returns whether every gate holds."""
@@ -104,14 +140,23 @@ class LoopbackCluster:
 
     def _start_process(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         command = (*command, f"--data-dir={self._directory / name}")
-        return self._resources.enter_context(run_process(command, self._directory / f"{name}.log"))
+        return self._resources.enter_context(
+            run_process(command, self._log_directory / f"{name}.log")
+        )
 
 
-def run_on_loopback(build: Build, node_count: int, shard_count: int, rate: int) -> bool:
+def run_on_loopback(
+    build: Build,
+    node_count: int,
+    shard_count: int,
+    rate: int,
+    scenarios: Sequence[str],
+    log_directory: Path | None = None,
+) -> bool:
     """Returns whether every gate holds. Raises CommandError if a move or `verify` fails."""
     with ExitStack() as resources:
         start_time = time.monotonic()
-        cluster = LoopbackCluster(build, node_count, shard_count, resources)
+        cluster = LoopbackCluster(build, node_count, shard_count, resources, log_directory)
         cluster.client.wait_until_healthy()
         print_lines([Figure("start_until_healthy", time.monotonic() - start_time, "s")])
         print_lines(measure_node_usage([node.pid for node in cluster.nodes.values()]))
@@ -123,8 +168,22 @@ def run_on_loopback(build: Build, node_count: int, shard_count: int, rate: int) 
             replacement = (f"n{node_count - _ZONE_COUNT}", f"n{node_count}")
             print_lines(run_moves(cluster.client, *replacement, f"n{killed_index}"))
 
+        def grow_and_shrink() -> None:
+            indexes = range(node_count + 1, _count_grown(node_count) + 1)
+            for index in indexes:
+                cluster.start_node(index)
+            names = [f"n{index}" for index in indexes]
+            print_lines(run_resizes(cluster.client, _count_grown(shard_count), names))
+
         cluster.start_node(node_count)
-        has_passed = cluster.run_under_load("zone_loss", rate, cluster.pause_leader_zone)
-        has_passed &= cluster.run_under_load("moves", rate, kill_node_and_run_moves)
+        steps = {
+            "zone_loss": cluster.pause_leader_zone,
+            "etcd_outage": cluster.run_without_etcd,
+            "moves": kill_node_and_run_moves,
+            "resizes": grow_and_shrink,
+        }
+        has_passed = True
+        for name in sorted(set(scenarios), key=SCENARIOS.index):
+            has_passed &= cluster.run_under_load(name, rate, steps[name])
         print_lines(cluster.client.run_admin_command("verify").stdout.splitlines()[-1:])
     return has_passed
