@@ -26,6 +26,9 @@ Status ChangeCommitter::CheckReplaceable(const SlotSet& slots) const {
     return MakeError(ErrorCode::kUnavailable, "shard {} does not own slots {}",
                      log_.context().shard, foreign.ToString());
   }
+  if (const Status status = log_.context().store.sources().CheckNotFollowing(slots); !status) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}", status.error());
+  }
   return {};
 }
 

@@ -10,6 +10,10 @@ Status CheckSlotsSurvive(const ShardChange& change, const SlotSet& slots) {
     return MakeError(ErrorCode::kConflict,
                      "slots were lost, or their loss was accepted, during the migration");
   }
+  if (change.source && !(slots & change.source->slots).empty()) {
+    return MakeError(ErrorCode::kConflict,
+                     "an import or a standby changed its session during the migration");
+  }
   const SlotSet changed_slots = slots & (change.dropped_slots | change.imported_slots |
                                          ~change.owned_slots.value_or(SlotSet::All()));
   if (changed_slots.empty()) return {};

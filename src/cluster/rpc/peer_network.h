@@ -23,9 +23,10 @@ enum class PeerService : uint8_t {
   kRepair,
   kClock,
   kValueRead,
-  kArchive  // Requires format level 5.
+  kArchive,  // This and the later ones require format level 5.
+  kFollowing
 };
-inline constexpr size_t kPeerServiceCount = 8;
+inline constexpr size_t kPeerServiceCount = 9;
 
 struct PeerAddress {
   CopyId copy;

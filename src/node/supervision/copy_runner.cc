@@ -23,6 +23,7 @@
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
 #include "server/connection/client_server.h"
+#include "server/following/following_service.h"
 #include "streaming/archiver/archiver.h"
 #include "tools/salvage/closed_member_finder.h"
 #include "tools/salvage/closed_record_finder.h"
@@ -185,7 +186,8 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   scope.Spawn(DataDirectory::ScrubCopyIdentity(runtime, options.store.directory, node.options.name,
                                                options.cluster_id, identity,
                                                node.options.scrub_interval));
-  scope.Spawn(ServeClients(client_context, *client_listener));
+  scope.Spawn(ServeClients(client_context, *client_listener,
+                           std::bind_front(following::ServeFollowers, std::ref(peers))));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);
   co_return co_await Race(

@@ -194,7 +194,7 @@ Task<Status> RestoreValue(CommandContext& context, DumpPayload payload) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto member, reader->ReadNextMember());
     if (!member) co_return co_await collection.Save();
-    if (member->expiry != kNoExpiry && member->expiry <= context.transaction.now()) {
+    if (member->expiry != kNoExpiry && member->expiry <= context.transaction.GetExpiryTime()) {
       CO_RETURN_IF_ERROR(co_await PaceLoop(context));
       continue;
     }

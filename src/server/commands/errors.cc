@@ -19,4 +19,8 @@ std::unexpected<Error> MakeSubcommandSyntaxError(std::string_view command_name,
 
 bool IsUserError(const Error& error) { return error.code == ErrorCode::kUserError; }
 
+std::string FormatErrorReply(const Error& error) {
+  return (error.code == ErrorCode::kPermissionDenied ? "READONLY " : "ERR ") + error.message;
+}
+
 }  // namespace pinkv

@@ -4,6 +4,7 @@
 // reply, and the transaction continues. Any other Error aborts the transaction.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -27,5 +28,7 @@ inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name alrea
 [[nodiscard]] std::unexpected<Error> MakeSubcommandSyntaxError(std::string_view command_name,
                                                                std::string_view subcommand);
 bool IsUserError(const Error& error);
+// The reply for an error of the store, with its code of the protocol.
+std::string FormatErrorReply(const Error& error);
 
 }  // namespace pinkv

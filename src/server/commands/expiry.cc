@@ -75,7 +75,8 @@ ReadyOrTask<Status> SetKeyDeadline(Transaction& transaction, const Key& key, con
 
 ReadyOrTask<Status> ExpireKeyAt(Transaction& transaction, const Key& key, const KeyInfo& info,
                                 UnixMillis deadline) {
-  if (deadline > transaction.now()) return SetKeyDeadline(transaction, key, info, deadline);
+  if (deadline > transaction.GetExpiryTime())
+    return SetKeyDeadline(transaction, key, info, deadline);
   transaction.Delete(key);
   return Status();
 }

@@ -51,7 +51,7 @@ SplitArguments SplitAtFields(Arguments arguments) {
 // Gives `field` the deadline, or removes it if that has passed. Returns the reply for it.
 Result<int> ApplyDeadline(CommandContext& context, Collection& hash, const CollectionMember& field,
                           UnixMillis deadline) {
-  if (deadline > context.transaction.now()) {
+  if (deadline > context.transaction.GetExpiryTime()) {
     RETURN_IF_ERROR(hash.SetFieldDeadline(field, deadline));
     return kChanged;
   }
@@ -76,7 +76,7 @@ Task<Status> VisitFields(
 
 // The keyspace event of a command differs if its deadline has passed.
 void RecordPastDeadline(CommandContext& context, UnixMillis deadline) {
-  if (context.side_effect_keys != nullptr && deadline <= context.transaction.now()) {
+  if (context.side_effect_keys != nullptr && deadline <= context.transaction.GetExpiryTime()) {
     context.side_effect_keys->push_back(0);
   }
 }
@@ -221,7 +221,8 @@ Task<Status> HandleSetWithExpiry(CommandContext& context) {
   context.reply.WriteInteger(is_allowed);
   if (!is_allowed) co_return {};
   if (request.deadline) RecordPastDeadline(context, *request.deadline);
-  const bool has_passed = request.deadline && *request.deadline <= context.transaction.now();
+  const bool has_passed =
+      request.deadline && *request.deadline <= context.transaction.GetExpiryTime();
   for (size_t index = 0; index < request.fields.size(); index += 2) {
     CollectionMember updated{request.fields[index], request.fields[index + 1]};
     CO_ASSIGN_OR_RETURN(const auto field, co_await hash.Find(updated.name));

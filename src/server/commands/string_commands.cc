@@ -73,7 +73,7 @@ void PutString(Transaction& transaction, const Key& key, std::string_view value,
   KeyInfo info{.expiry = options.expiry};
   if (options.expiry_action == ExpiryAction::kKeep) {
     info.expiry = transaction.Find(key).value_or(KeyInfo{}).GetKeyDeadline();
-  } else if (info.expiry != kNoExpiry && info.expiry <= transaction.now()) {
+  } else if (info.expiry != kNoExpiry && info.expiry <= transaction.GetExpiryTime()) {
     DeleteIfPresent(transaction, key);
     return;
   }

@@ -60,7 +60,8 @@ Task<Status> AcceptClients(ClientContext& context, Listener& listener,
 
 }  // namespace
 
-Task<> ServeClients(ClientContext& context, Listener& listener) {
+Task<> ServeClients(ClientContext& context, Listener& listener,
+                    std::function<Task<>(ClientPort&)> use_port) {
   ClientPort port(context);
   if (context.open_ports != nullptr) context.open_ports->push_back(&port);
   const absl::Cleanup unregister = [&] {
@@ -76,6 +77,7 @@ Task<> ServeClients(ClientContext& context, Listener& listener) {
     guards.Spawn(UnsubscribeFromDepartedSlots(port));
     guards.Spawn(RemoveExpiredFields(port));
   }
+  if (use_port) guards.Spawn(use_port(port));
   if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));
   ConnectionAdmission admission(port);
   (void)co_await RunInGroup(context.runtime, admission.setup_group(),

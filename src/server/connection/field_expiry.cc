@@ -4,30 +4,13 @@
 
 #include "runtime/async/combinators.h"
 #include "server/commands/field_expiry_commands.h"
+#include "server/connection/internal_client.h"
 
 namespace pinkv {
 namespace {
 
 // A large hash needs several disk reads.
 constexpr size_t kConcurrentHashCount = 4;
-
-// It has no pipeline, and nobody waits for its replies.
-class InternalClient final : public ClientState {
- public:
-  explicit InternalClient(ClientPort& port) : port_(port) {}
-
- private:
-  const Refusal* FindRefusal(std::optional<SlotId>, ServingRole) const override { return nullptr; }
-  void RecordRefusal(std::optional<SlotId>, const Refusal&, bool) override {}
-  bool HasBarrierBefore(WriterGeneration) const override { return false; }
-  Task<> WaitForEarlierReplies() override { co_return; }
-  bool TryRefuseBatch() override { return false; }
-  Task<Status> ExecuteObserved(const Command& command, CommandContext& context) override {
-    return port_.observer.ExecuteWrite(/*client_id=*/0, command, context);
-  }
-
-  ClientPort& port_;
-};
 
 // After a refusal or an error, the store reports the hash again.
 Task<> RemoveFieldsOfHash(ClientPort& port, DueHash hash) {

@@ -27,8 +27,8 @@ constexpr Duration kDiskPollInterval = 1s;
 constexpr uint64_t kAllKeyCount = std::numeric_limits<uint64_t>::max();
 
 std::unexpected<Error> MakeStoreError(const Error& error) {
-  const bool is_retryable = error.code == ErrorCode::kUnavailable;
-  return MakeError(error.code, "{} {}", is_retryable ? "TRYAGAIN" : "ERR", error);
+  if (error.code == ErrorCode::kUnavailable) return MakeError(error.code, "TRYAGAIN {}", error);
+  return MakeError(error.code, "{}", FormatErrorReply(error));
 }
 
 std::unexpected<Error> MakeShardDownError(const ServedCopy& copy) {

@@ -6,6 +6,7 @@
 
 #include "runtime/pacing/input_tick.h"
 #include "server/commands/blocking.h"
+#include "server/commands/errors.h"
 #include "server/commands/member_prefetch.h"
 
 namespace pinkv {
@@ -175,6 +176,11 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     // The count may have begun while the request waited for its locks.
     if (admission_.MustYieldToKeyCount(running.admission())) continue;
     if (status && !running.TryReserveStaging()) continue;
+    // The transaction itself would accept a write that finds nothing to change.
+    if (transaction.is_following() && procedure == nullptr &&
+        request.command->HasFlag(CommandFlag::kWrite)) [[unlikely]] {
+      if (status) status = transaction.CheckNotFollowing();
+    }
 
     CommandContext context{transaction, request.arguments, request.keys, reply};
     context.blocking = blocking;
@@ -272,7 +278,7 @@ ReplyCondition RequestExecutor::CreateCondition(SlotId slot, const TransactionOu
 // held like a read.
 ReplyCondition RequestExecutor::WriteFailure(const Transaction& transaction, const Error& error,
                                              ReplyWriter& reply) {
-  reply.WriteError("ERR " + error.message);
+  reply.WriteError(FormatErrorReply(error));
   ReplyCondition condition{.slot = transaction.slot(), .outcome = ReplyCondition::kFailure};
   // A full disk reveals no data, and may be what keeps the pending writes from committing.
   if (!copy_->store.is_writing() || error.code == ErrorCode::kNoSpace) return condition;

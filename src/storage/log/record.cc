@@ -19,7 +19,8 @@ enum class RecordKind : uint8_t {
   kMember,
   kRangeTombstone,
   kAnnotation,
-  kWatch
+  kWatch,
+  kSourcePosition
 };
 
 struct RecordHeader {
@@ -137,6 +138,12 @@ void AppendAlternative(std::string& output, const AnnotationRecord& record) {
 void AppendAlternative(std::string& output, const WatchRecord& record) {
   AppendHeader(output, RecordKind::kWatch, record.slot);
   AppendLengthPrefixed(output, record.payload);
+}
+
+void AppendAlternative(std::string& output, const SourcePositionRecord& record) {
+  AppendHeader(output, RecordKind::kSourcePosition, record.slot);
+  AppendVarint(output, record.sequence);
+  AppendLengthPrefixed(output, record.position);
 }
 
 // Only the kinds of format level 5 reject unknown flags.
@@ -268,6 +275,9 @@ Record ReadRecord(ByteReader& reader) {
       case RecordKind::kWatch:
         CheckFlags(reader, header, 0);
         return WatchRecord{header.slot, reader.ReadLengthPrefixed()};
+      case RecordKind::kSourcePosition:
+        CheckFlags(reader, header, 0);
+        return SourcePositionRecord{header.slot, reader.ReadVarint(), reader.ReadLengthPrefixed()};
     }
   }
   reader.MarkInvalid();

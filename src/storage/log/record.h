@@ -127,9 +127,17 @@ struct WatchRecord {
   std::string_view payload;
 };
 
-using Record =
-    std::variant<PutRecord, DeleteRecord, ExpiryRecord, FieldRecord, ScoreRecord, ControlRecord,
-                 MemberRecord, RangeTombstoneRecord, AnnotationRecord, WatchRecord>;
+// Advances a slot that follows an outside source, together with the writes before it. It changes no
+// data. See store/source_table.h.
+struct SourcePositionRecord {
+  SlotId slot;
+  uint64_t sequence = 0;
+  std::string_view position;  // Empty if it is unchanged.
+};
+
+using Record = std::variant<PutRecord, DeleteRecord, ExpiryRecord, FieldRecord, ScoreRecord,
+                            ControlRecord, MemberRecord, RangeTombstoneRecord, AnnotationRecord,
+                            WatchRecord, SourcePositionRecord>;
 
 void AppendRecord(std::string& output, const Record& record);
 // Decodes the next record. Invalid input clears reader.ok().

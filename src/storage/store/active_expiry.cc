@@ -60,6 +60,7 @@ Duration ActiveExpiry::RunStep() {
       core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames();
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
+        if (core_.sources.IsFollowing(slot) && !info.IsTemporaryKey()) return;
         const bool is_key_due = IsKeyDue(info, writer_.time());
         if (is_key_due ? transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))
                        : !ShouldReportHash(slot, digest, info)) {
@@ -93,7 +94,10 @@ bool ActiveExpiry::SweepFloors() {
   for (const SlotId slot : floored_slots.ToVector()) {
     // A slot that arrives or leaves keeps its floors for as long as it has keys.
     const bool is_empty = core_.keys->CountKeys(slot) == 0;
-    if (!is_empty && core_.slots.GetAccess(slot) != SlotAccess::kOwned) continue;
+    if (!is_empty &&
+        (core_.slots.GetAccess(slot) != SlotAccess::kOwned || core_.sources.IsFollowing(slot))) {
+      continue;
+    }
     if (!is_empty && !SweepSlot(slot, budget)) break;
     swept_slots.push_back({slot, slot});
   }
@@ -161,7 +165,10 @@ Task<Status> ActiveExpiry::DeleteAfterReadingName(SlotId slot, KeyDigest digest)
                                                   is_hash ? ReadScope::kAnyCopy : ReadScope::kName);
     if (record) name = record->key;
   }
-  if (!core_.is_writing || !resources_.CheckWrite(WriteKind::kKeyDeletion)) co_return {};
+  if (!core_.is_writing || core_.sources.IsFollowing(slot) ||
+      !resources_.CheckWrite(WriteKind::kKeyDeletion)) {
+    co_return {};
+  }
   writer_.UpdateTime();
   const std::optional<KeyInfo> info = core_.keys->Find(slot, digest);
   if (info && IsKeyDue(*info, writer_.time())) {

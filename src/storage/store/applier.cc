@@ -280,8 +280,11 @@ size_t Applier::ApplyRecords() {
     core_.keys->Prefetch(lookups_);
     for (const DecodedRecord& decoded : std::span(window_).first(window_size)) {
       if (!decoded.changes_data) {
-        if (const auto* record = std::get_if<WatchRecord>(&decoded.record))
+        if (const auto* record = std::get_if<WatchRecord>(&decoded.record)) {
           ApplyWatchRecord(*record);
+        } else if (const auto* source = std::get_if<SourcePositionRecord>(&decoded.record)) {
+          core_.sources.ApplyPosition(source->slot, source->sequence, source->position);
+        }
         continue;
       }
       if (is_large) TrackCollection(decoded);
@@ -329,7 +332,8 @@ bool Applier::DecodeRecord(std::string_view& records, const KeyDigest* known_dig
   std::visit(
       [&]<typename T>(const T& record) {
         if constexpr (requires { record.slot; }) decoded.key.slot = record.slot;
-        if constexpr (std::is_same_v<T, AnnotationRecord> || std::is_same_v<T, WatchRecord>) {
+        if constexpr (std::is_same_v<T, AnnotationRecord> || std::is_same_v<T, WatchRecord> ||
+                      std::is_same_v<T, SourcePositionRecord>) {
           decoded.changes_data = false;
         } else if constexpr (std::is_same_v<T, PutRecord>) {
           decoded.key.digest =
@@ -393,6 +397,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   if (const SlotSet cleared = change.dropped_slots | change.imported_slots; !cleared.empty()) {
     core_.keys->DropSlots(cleared, address);
     core_.ranges->DropSlots(cleared);
+    core_.sources.ClearSlots(cleared);
     // Their earlier data no longer matters, and every copy has the files of an import.
     core_.missing_slots = core_.missing_slots - cleared;
     core_.logged_watches.ClearSlots(cleared,
@@ -403,6 +408,7 @@ void Applier::ApplyShardChange(const ShardChange& change, LogAddress address) {
   core_.slots.SetLostSlots(change.UpdateLostSlots(core_.slots.lost_slots()));
   if (change.migration_state) core_.migration_state = *change.migration_state;
   if (change.property_updates) core_.properties.Apply(*change.property_updates);
+  if (change.source) core_.sources.ApplyChange(*change.source);
   watches_.MarkSlotsModified(change.GetReplacedSlots(), change.dropped_slots);
   if (core_.key_observer != nullptr && !change.GetInvalidatedSlots().empty()) {
     core_.key_observer->HandleReplacedSlots();

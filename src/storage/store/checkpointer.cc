@@ -79,6 +79,7 @@ void Checkpointer::Begin() {
   frozen_->SetLostSlots(core_.slots.lost_slots());
   frozen_->properties = core_.properties.ToOptional();
   frozen_->watches = core_.logged_watches.ListWatches();
+  frozen_->sources = core_.sources.ExportSlots(SlotSet::All());
   if (!core_.missing_slots.empty()) frozen_->missing_slots = core_.missing_slots;
   previous_log_bytes_ = CountReleasableLogBytes();
   core_.keys->Freeze(cut);

@@ -138,6 +138,9 @@ void ImportTable::Install(ImportId id, const SlotSet& slots, LogAddress address)
   core_.keys->ImportSlots(id, slots, address);
   core_.ranges->ImportSlots(slots, *std::exchange(imports_.at(id).prepared_ranges, std::nullopt));
   core_.logged_watches.AddWatches(imports_.at(id).parts.metadata.watches, slots);
+  // A restore, whose slots are owned already, does not resume the session of its backup.
+  core_.sources.ImportSlots(imports_.at(id).parts.metadata.sources,
+                            slots - core_.slots.owned_slots());
 }
 
 void ImportTable::AddRecord(const ImportRecord& record) {

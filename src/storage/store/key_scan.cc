@@ -81,7 +81,7 @@ CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_
 // Otherwise a write may yet extend it, and a primary logs the time that will decide it.
 bool RequestExpiryDecision(StoreCore& core, LogWriter& writer, SlotId slot,
                            UnixMillis stored_expiry) {
-  if (stored_expiry == kNoExpiry) return true;
+  if (stored_expiry == kNoExpiry || core.sources.IsFollowing(slot)) return true;
   if (!writer.UpdateTime() || writer.IsTimeResetPending()) return false;
   const UnixMillis deadline = GetDeadline(stored_expiry);
   if (deadline > writer.time() || core.expiry_state.IsBelowFloor(slot, stored_expiry)) return true;
@@ -100,7 +100,7 @@ Task<Result<std::optional<KeyInfo>>> FindUnexpiredKey(StoreCore& core, LogWriter
       const std::optional<KeyInfo> info = core.keys->Find(slot, digest);
       if (!info) co_return std::nullopt;
       if (RequestExpiryDecision(core, writer, slot, info->expiry)) {
-        const bool is_expired = core.expiry_state.IsExpired(slot, info->expiry, core.logged_time);
+        const bool is_expired = core.IsExpired(slot, info->expiry, core.logged_time);
         co_return is_expired ? std::nullopt : info;
       }
     }
@@ -124,7 +124,7 @@ bool TryReadCandidate(StoreCore& core, LogWriter& writer, const KeyNameCache* na
                       Candidate& candidate) {
   const KeyInfo& info = candidate.info;
   if (!RequestExpiryDecision(core, writer, candidate.slot, info.expiry)) return false;
-  if (core.expiry_state.IsExpired(candidate.slot, info.expiry, core.logged_time)) return true;
+  if (core.IsExpired(candidate.slot, info.expiry, core.logged_time)) return true;
   const auto name = FindNameInMemory(core, names, candidate);
   if (name) candidate.key = ScannedKey{std::string(*name), info.type};
   return name.has_value();
@@ -176,7 +176,7 @@ Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, U
     max_deadline = std::max(max_deadline, floor.time);
   bool has_held_key = false;
   const auto is_expired = [&](SlotId slot, UnixMillis stored_expiry) {
-    if (!state.IsExpired(slot, stored_expiry, time)) return false;
+    if (!state.IsExpired(slot, stored_expiry, time) || core.sources.IsFollowing(slot)) return false;
     has_held_key |= state.IsHeld(slot, stored_expiry);
     return true;
   };

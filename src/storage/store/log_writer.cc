@@ -66,6 +66,7 @@ void LogWriter::Stop() {
   if (!clock_gate_.held_batches().empty()) imports_.TruncateRecords(core_.log->end().address);
   clock_gate_.Clear();
   overlay_.Clear();
+  core_.sources.ClearPendingSequences();
   pending_changes_.clear();
   core_.slots.RemoveAllHolds();
   imported_records_end_ = expiring_records_end_ = time_reset_end_ = {};
@@ -181,6 +182,7 @@ Task<Result<LogAddress>> LogWriter::DeleteAllKeys(std::function<Status()> check_
     CO_RETURN_IF_ERROR(CheckWriting());
     if (check_precondition) CO_RETURN_IF_ERROR(check_precondition());
     const SlotSet slots = core_.slots.GetAccessibleSlots();
+    CO_RETURN_IF_ERROR(core_.sources.CheckNotFollowing(slots));
     if (core_.slots.HasHeldSlots()) {
       // Whoever holds a slot relies on its data not changing.
       co_await core_.state_changed.Wait();

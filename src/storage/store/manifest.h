@@ -10,6 +10,7 @@
 #include "storage/store/expiry_state.h"
 #include "storage/store/logged_watch.h"
 #include "storage/store/shard_properties.h"
+#include "storage/store/source_state.h"
 #include "storage/store/store_options.h"
 
 namespace pinkv {
@@ -41,6 +42,7 @@ struct CheckpointMetadata {
   std::optional<std::vector<LoggedWatch>> watches{};
   // The slots that a full sync has yet to install. Never empty. Requires format level 5.
   std::optional<SlotSet> missing_slots{};
+  std::optional<SourceState> sources{};  // Requires format level 5.
 
   SlotSet GetLostSlots() const { return lost_slots.value_or(SlotSet()); }
   void SetLostSlots(const SlotSet& slots) {

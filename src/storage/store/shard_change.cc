@@ -9,12 +9,17 @@ void ShardChange::EncodeTo(std::string& output) const { EncodeTrimmed<6>(output,
 
 bool ShardChange::ChangesOnlyExpiryState() const {
   return expiry && !expiry->resets_time && dropped_slots.empty() && imported_slots.empty() &&
-         !owned_slots && !migration_state && !loss && !property_updates;
+         !owned_slots && !migration_state && !loss && !property_updates && !source;
 }
 
 SlotSet ShardChange::UpdateLostSlots(const SlotSet& lost_slots) const {
   const SlotSet remaining = lost_slots - dropped_slots - imported_slots;
   return loss ? (remaining - loss->accepted_slots) | loss->lost_slots : remaining;
+}
+
+SlotSet ShardChange::GetInvalidatedSlots() const {
+  const SlotSet slots = GetReplacedSlots() | dropped_slots;
+  return source ? slots | source->slots : slots;
 }
 
 SlotSet ShardChange::GetReplacedSlots() const {

@@ -9,6 +9,7 @@
 #include "storage/log/batch.h"
 #include "storage/store/expiry_state.h"
 #include "storage/store/shard_properties.h"
+#include "storage/store/source_state.h"
 
 namespace pinkv {
 
@@ -33,15 +34,16 @@ struct ShardChange {
   std::optional<ExpiryChange> expiry;          // Requires format level 3.
   std::optional<LossChange> loss;              // Requires format level 5.
   std::optional<std::vector<PropertyUpdate>> property_updates;  // Requires format level 5.
+  std::optional<SourceChange> source;                           // Requires format level 5.
 
   void EncodeTo(std::string& output) const;
   // True if only `expiry` is set, and the time does not go back. Such changes may be frequent.
   bool ChangesOnlyExpiryState() const;
   // The lost slots after this change. Removing or replacing a slot's data ends its loss.
   SlotSet UpdateLostSlots(const SlotSet& lost_slots) const;
-  // The slots whose data it removes or declares lost, those that it leaves without ownership, and
-  // all if the time goes back.
-  SlotSet GetInvalidatedSlots() const { return GetReplacedSlots() | dropped_slots; }
+  // The slots whose data it removes or declares lost, those that it leaves without ownership or
+  // with another source session, and all if the time goes back.
+  SlotSet GetInvalidatedSlots() const;
   // Those of them in which an absent key may come to exist.
   SlotSet GetReplacedSlots() const;
 };

@@ -37,6 +37,11 @@ struct StoreCore : VisibleStoreState {
     if (failure) return std::unexpected(*failure);
     return {};
   }
+  // Only the anchors expire in a slot that follows a source.
+  bool IsExpired(SlotId slot, UnixMillis stored_expiry, UnixMillis now) const {
+    return expiry_state.IsExpired(slot, stored_expiry, now) &&
+           (!sources.IsFollowing(slot) || stored_expiry == kAnchorExpiry);
+  }
   // Stops the store if `error`, from an operation on its own files, is a storage failure.
   void ReportIfFatal(const Error& error) const {
     if (IsStorageFailure(error.code)) context.report_failure(error);

@@ -124,6 +124,7 @@ Task<Status> StoreImpl::RunSeedingReset(LogOrigin origin) {
   core_.migration_state.clear();
   core_.properties = {};
   core_.logged_watches.Clear();
+  core_.sources = {};
   StopServing();
   co_await CloseIndexes();
   Status status = co_await ReplaceLog(origin);
@@ -254,6 +255,8 @@ void StoreImpl::StartIndexes(const CheckpointMetadata& metadata) {
   core_.migration_state = metadata.migration_state;
   core_.properties = metadata.properties.value_or(ShardProperties{});
   core_.logged_watches.AddWatches(metadata.watches, SlotSet::All());
+  core_.sources = {};
+  core_.sources.ImportSlots(metadata.sources, SlotSet::All());
   core_.log->ForgetControlBatches(core_.applied.address);
   core_.slots.SetOwnedSlots(metadata.owned_slots);
   core_.slots.SetLostSlots(metadata.GetLostSlots());

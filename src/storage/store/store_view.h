@@ -15,6 +15,7 @@
 #include "storage/store/shard_clock.h"
 #include "storage/store/shard_properties.h"
 #include "storage/store/slot_table.h"
+#include "storage/store/source_table.h"
 #include "storage/store/store_options.h"
 
 namespace pinkv {
@@ -63,6 +64,7 @@ struct VisibleStoreState {
   SlotTable slots{state_changed};
   std::string migration_state;
   ShardProperties properties;
+  SourceTable sources;
 
   std::unique_ptr<RecordLog> log;
   std::unique_ptr<LeaseRegistry> leases;
@@ -75,8 +77,8 @@ class StoreView {
   const std::optional<Error>& failure() const { return visible_->failure; }
   // Notified when the log's end, the durable or applied address, or a memory limit changes.
   Notifier& progress() { return visible_->progress; }
-  // Notified when state(), failure(), is_writing(), slot access, migration_state() or properties()
-  // changes.
+  // Notified when state(), failure(), is_writing(), slot access, migration_state(), properties()
+  // or a source session changes.
   Notifier& state_changed() { return visible_->state_changed; }
 
   StorageContext& context() { return visible_->context; }
@@ -107,6 +109,7 @@ class StoreView {
     return HideIfIncomplete(&visible_->migration_state);
   }
   const ShardProperties& properties() const { return visible_->properties; }
+  const SourceTable& sources() const { return visible_->sources; }
   UnixMillis logged_time() const { return visible_->logged_time; }
   const ExpiryState& expiry_state() const { return visible_->expiry_state; }
   // Constant time. A primary has access to a new slot as soon as it has appended the change.

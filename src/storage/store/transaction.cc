@@ -210,6 +210,9 @@ Result<TransactionOutcome> Transaction::Commit(uint64_t clock_round) {
     if (!store_.watches_.empty() || store_.transactions_.has_scripts()) AnnounceWrites();
     if (!batch_memory_.empty()) store_.core_.log->OfferBatchMemory(std::move(batch_memory_));
     outcome = {writer.AddWrites(entry_.slot, *writes_), /*has_writes=*/true};
+    if (source_sequence_ != 0) [[unlikely]] {
+      store_.core_.sources.SetPendingSequence(entry_.slot, source_sequence_);
+    }
     writer.RecycleWriteSet(std::move(writes_));
   } else if (required_time_ > store_.logged_time()) {
     outcome.required_address = writer.RequireLoggedTime(required_time_);
@@ -330,13 +333,15 @@ bool Transaction::DeleteIfPresent(const Key& key) {
 std::optional<KeyInfo> Transaction::FindUnexpired(const Key& key) {
   std::optional<KeyInfo> info = FindState(key.digest);
   if (info && info->expiry != kNoExpiry) {
-    if (store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now)) {
+    if (store_.core_.IsExpired(entry_.slot, info->expiry, entry_.now)) {
       RecordExpiredKey(key, info->expiry);
       info.reset();
     } else {
       info->expiry = GetDeadline(info->expiry);
-      depends_on_time_ |= info->expiry <= max_time_;
-      min_deadline_ = std::min(min_deadline_, info->expiry);
+      if (!is_following_) [[likely]] {
+        depends_on_time_ |= info->expiry <= max_time_;
+        min_deadline_ = std::min(min_deadline_, info->expiry);
+      }
     }
   }
   if (entry_.mode == TransactionMode::kReadOnly) {
@@ -349,12 +354,12 @@ std::optional<KeyInfo> Transaction::FindUnexpired(const Key& key) {
 KeyState Transaction::InspectKey(const Key& key) {
   const std::optional<KeyInfo> info = FindState(key.digest);
   if (!info) return {};
-  const bool is_expired =
-      store_.core_.expiry_state.IsExpired(entry_.slot, info->expiry, entry_.now);
+  const bool is_expired = store_.core_.IsExpired(entry_.slot, info->expiry, entry_.now);
   return {is_expired ? KeyPresence::kExpired : KeyPresence::kAlive, info->collection};
 }
 
 Result<bool> Transaction::HasDueFields(const KeyInfo& info) {
+  if (is_following_) return false;
   const UnixMillis deadline = info.field_deadlines.earliest;
   const bool is_due = deadline <= entry_.now;
   if (entry_.mode == TransactionMode::kReadWrite ? !may_read_time_ : is_due || is_time_outdated_) {
@@ -462,6 +467,15 @@ void Transaction::Annotate(std::string_view name, KeyEvent event, CollectionId c
                            bool ends_transaction) {
   RequireFormatLevel5();
   PrepareWrite(name.size()).AddAnnotation({entry_.slot, name, event, collection, ends_transaction});
+}
+
+Status Transaction::CheckNotFollowing() const {
+  return store_.core_.sources.CheckNotFollowing(SlotSet(entry_.slot));
+}
+
+void Transaction::WriteSourcePosition(uint64_t sequence, std::string_view position) {
+  PrepareWrite(position.size()).AddSourcePosition({entry_.slot, sequence, position});
+  source_sequence_ = sequence;
 }
 
 void Transaction::RequireFormatLevel5() {
@@ -582,6 +596,7 @@ Status Transaction::CheckCanCommit() const {
 Status Transaction::CheckNotAborted() const {
   if (entry_.is_aborted) [[unlikely]] {
     if (has_found_uncertain_key_) return MakeUncertainKeyError(entry_.slot);
+    if (writes_ && is_following_ && !is_from_source_) RETURN_IF_ERROR(CheckNotFollowing());
     if (lacks_format_level_5_) {
       return MakeError(ErrorCode::kUnsupportedVersion,
                        "the write needs format level 5; finish the upgrade of all nodes first");
@@ -625,6 +640,7 @@ Status Transaction::MakeSizeError() const {
 void Transaction::Start() {
   entry_.now = store_.writer_.time();
   store_.transactions_.Start(entry_);
+  is_following_ = store_.core_.sources.IsFollowing(entry_.slot);
   is_time_outdated_ = !store_.is_writing() && store_.core_.keys->CountExpiringKeys() == 0;
   if (!store_.is_writing()) return;
   const ShardClock& clock = store_.clock();
@@ -686,7 +702,7 @@ WriteSet& Transaction::PrepareWrite(size_t payload_bytes) {
     PINKV_CHECK(entry_.is_linked() && entry_.mode == TransactionMode::kReadWrite,
                 "a write requires a running read-write transaction");
     writes_ = store_.writer_.AcquireWriteSet();
-    entry_.is_aborted |= !store_.is_writing();
+    entry_.is_aborted |= !store_.is_writing() || is_following_ != is_from_source_;
   }
   if (write_reservation_ && !IsTooLarge()) {
     // Past kMaxTransactionBytes the transaction fails with that limit's error.

@@ -162,6 +162,8 @@ class Transaction {
     depends_on_time_ = true;
     return entry_.now;
   }
+  // A new deadline up to this time has passed. It is now(), unless the slot follows a source.
+  UnixMillis GetExpiryTime() { return is_following_ ? kAnchorExpiry : now(); }
   // The memory of its staged members.
   uint64_t EstimateStagedBytes() const;
   // Makes it fail like one that is too large, because those members delay other writers.
@@ -192,6 +194,16 @@ class Transaction {
   // abandoned for a connection that opened at `connect_time`. Call it before the first write.
   bool HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime connect_time,
                                  std::span<const KeyDigest> digests);
+
+  // ---- Slots that follow an outside source. See SourceTable.
+
+  // Then a write makes CheckCanCommit and Commit fail with the error of CheckNotFollowing.
+  bool is_following() const { return is_following_; }
+  Status CheckNotFollowing() const;
+  // Permits writes, because they are the source's. Requires is_following().
+  void MarkAsFromSource() { is_from_source_ = true; }
+  // Follows the last write. An empty `position` keeps the slot's.
+  void WriteSourcePosition(uint64_t sequence, std::string_view position);
 
   // ---- Keys. An expired key is absent. KeyInfo::expiry is a plain deadline here.
 
@@ -323,11 +335,14 @@ class Transaction {
   StagingReservation* staging_reservation_ = nullptr;
   uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
   uint64_t refused_staging_bytes_ = 0;
+  uint64_t source_sequence_ = 0;
   bool lacks_write_memory_ = false;
   bool is_staged_memory_revoked_ = false;
   bool lacks_format_level_5_ = false;
   bool needs_checked_write_ = false;
   bool has_found_uncertain_key_ = false;
+  bool is_following_ = false;
+  bool is_from_source_ = false;
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
   // On a replica without expiring keys, whose primary does not refresh the logged time.

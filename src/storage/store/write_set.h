@@ -53,6 +53,9 @@ class WriteSet {
   // These change no data. Like key records, they must not follow a run that is moved later.
   void AddAnnotation(const AnnotationRecord& record) { EncodeRecord(record, record.key.size()); }
   void AddWatchRecord(const WatchRecord& record) { EncodeRecord(record, record.payload.size()); }
+  void AddSourcePosition(const SourcePositionRecord& record) {
+    EncodeRecord(record, record.position.size());
+  }
   // Moves the records of the last staged run, which no key record follows, to `destination`.
   void MoveLastRun(WriteSet& destination);
 

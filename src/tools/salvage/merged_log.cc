@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "storage/store/source_table.h"
+
 namespace pinkv::salvage {
 namespace {
 
@@ -14,6 +16,10 @@ void UpdateMetadata(CheckpointMetadata& metadata, const Batch& batch, const Shar
     if (!metadata.properties) metadata.properties.emplace();
     metadata.properties->Apply(*change.property_updates);
   }
+  SourceTable sources;
+  sources.ImportSlots(metadata.sources, ~(change.dropped_slots | change.imported_slots));
+  if (change.source) sources.ApplyChange(*change.source);
+  metadata.sources = sources.ExportSlots(SlotSet::All());
   if (!change.expiry) return;
   metadata.expiry_state = change.expiry->state;
   if (change.expiry->resets_time) metadata.logged_time = batch.logged_time;

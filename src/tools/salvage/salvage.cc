@@ -144,6 +144,8 @@ class SalvageRun {
                           .keys = {.metadata = Encode(kValueSegmentFormatVersion)}};
     CO_ASSIGN_OR_RETURN(parts.keys.files, co_await merger.Finish());
     parts.metadata.ranges = ranges->Freeze();
+    // The salvaged data matches no position of a source, so a follower must load it again.
+    if (parts.metadata.sources) parts.metadata.sources->positions.clear();
     CO_ASSIGN_OR_RETURN(parts.range_files, co_await ranges->Flush());
     co_return parts;
   }

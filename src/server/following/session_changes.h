@@ -1,0 +1,24 @@
+// A primary's changes of the source sessions of its slots.
+//
+// Each is one ShardChange, which holds its slots until it is applied. The applied session of a slot
+// that is not held is therefore its newest one.
+#pragma once
+
+#include "runtime/async/task.h"
+#include "server/following/messages.h"
+
+namespace pinkv {
+struct ServedCopy;
+}
+
+namespace pinkv::following {
+
+// `session` may be null. Fails with kAborted unless it follows, and with kConflict if it has
+// another follower.
+Status CheckFollower(const SourceSession* session, uint64_t follower_id);
+
+// Both fail with kUnavailable unless the copy is the primary throughout.
+Task<Result<StateReply>> ReadState(ServedCopy& copy, SlotSet slots);
+Task<Result<ChangeReply>> ChangeSessions(ServedCopy& copy, ChangeRequest request);
+
+}  // namespace pinkv::following
