@@ -20,32 +20,6 @@ namespace {
 constexpr Duration kCallTimeout = 5s;
 constexpr int kMaxRecordAttempts = 3;
 
-Task<Result<ClusterLayout>> FetchLayout(ClusterClient& client, Semaphore& mutex) {
-  const Semaphore::Permit permit = co_await mutex.Acquire();
-  CO_ASSIGN_OR_RETURN(const std::string reply,
-                      co_await client.QueryAnyNode({"layout"}, kCallTimeout));
-  co_return Decode<ClusterLayout>(reply);
-}
-
-Task<Result<RecoveryEpochs>> FetchRecoveryEpochs(ClusterClient& client) {
-  auto reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
-  if (!reply && co_await client.SelectOtherNode()) {
-    reply = co_await client.Call({"recovery-epochs"}, kCallTimeout);
-  }
-  CO_RETURN_IF_ERROR(reply);
-  co_return Decode<RecoveryEpochs>(*reply);
-}
-
-// A primary of version 0.4 would accept files and lost slots that it cannot read.
-Task<Status> CheckNodeVersions(ClusterClient& client, std::string_view purpose) {
-  const auto reply = co_await client.QueryAnyNode(
-      {"check-format-level", std::to_string(kVersion05FormatLevel)}, kCallTimeout);
-  if (reply) co_return {};
-  co_return MakeError(reply.error().code,
-                      "cannot confirm that every node runs version 0.5, which {} requires: {}",
-                      purpose, reply.error());
-}
-
 // Each line starts with a line break.
 std::string DescribeSkippedSlots(const RestoreReport& report) {
   std::string text;
@@ -82,19 +56,6 @@ Error DescribeRestoreFailure(Error error, const SlotSet& remaining_slots,
     error.message += "\nAdd --replace to discard the keys in those slots.";
   }
   return error;
-}
-
-Result<ClusterAccess> MakeClusterAccess(ClusterClient& client, const PeerOptions& peer) {
-  SettingFiles files;
-  ASSIGN_OR_RETURN(
-      NodeSecurity security,
-      LoadNodeSecurity(peer.security, {.bind_address = peer.host, .advertised_host = peer.host},
-                       files));
-  // A client selects another node after a failure, which two tasks must not do at once.
-  const auto mutex = std::make_shared<Semaphore>(client.runtime(), 1);
-  return ClusterAccess{client.runtime(), [&client, mutex] { return FetchLayout(client, *mutex); },
-                       [&client] { return FetchRecoveryEpochs(client); }, std::move(security.peers),
-                       peer.host};
 }
 
 Task<Status> RunWithProgress(Runtime& runtime, const BackupProgress& progress, Task<Status> work) {

@@ -7,15 +7,9 @@
 #include "tools/backup/archive_restore.h"
 #include "tools/backup/restore.h"
 #include "tools/cli/cluster_client.h"
-#include "tools/cli/security_settings.h"
+#include "tools/cli/peer_options.h"
 
 namespace pinkv {
-
-// This process connects to the peer ports, so it needs a node's peer credentials.
-struct PeerOptions {
-  SecuritySettings security;
-  std::string host = "127.0.0.1";
-};
 
 Task<Status> RunFlush(ClusterClient& client, PeerOptions peer);
 Task<Status> RunBackup(ClusterClient& client, PeerOptions peer, std::string directory,

@@ -18,34 +18,6 @@ struct BackupArguments {
   RestoreOptions restore_options{.scratch_directory = "/var/tmp"};
 };
 
-void AddPeerOptions(CLI::App& command, PeerOptions& options) {
-  SecuritySettings& security = options.security;
-  command
-      .add_option("--advertise", options.host,
-                  "Address of this machine for the nodes (default: 127.0.0.1)")
-      ->type_name("HOST");
-  command
-      .add_option("--cluster-secret-file", security.cluster_secret_file,
-                  "Secret of the nodes (or PINKV_CLUSTER_SECRET)")
-      ->check(CLI::ExistingFile);
-  command.add_option("--tls-cert-file", security.tls_cert_file, "Certificate for the peer ports")
-      ->check(CLI::ExistingFile);
-  command.add_option("--tls-key-file", security.tls_key_file, "Its private key")
-      ->check(CLI::ExistingFile);
-  command
-      .add_option("--peer-ca-file", security.tls_ca_file,
-                  "Authorities for the peer ports (default: --tls-ca-file)")
-      ->check(CLI::ExistingFile);
-}
-
-PeerOptions AddAdminCredentials(PeerOptions options, const ClientCredentialFlags& flags) {
-  options.security.admin_password_file = flags.password_file;
-  if (!options.security.tls_cert_file.empty() && options.security.tls_ca_file.empty()) {
-    options.security.tls_ca_file = flags.FindCaFile().value_or("");
-  }
-  return options;
-}
-
 // Requires exactly one of `directory` and --url.
 CLI::Option* AddUrlAlternative(CLI::App& command, CLI::Option* directory,
                                ObjectLocation& location) {

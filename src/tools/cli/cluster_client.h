@@ -20,6 +20,7 @@ class ClusterClient {
                                              ClientCredentials credentials);
 
   Runtime& runtime() const { return *runtime_; }
+  const std::vector<Endpoint>& seeds() const { return seeds_; }
   const std::vector<ShardId>& shards() const { return shards_; }
   const AdminCredentials& credentials() const { return credentials_; }
 

@@ -74,14 +74,18 @@ Task<Result<ReplyView>> RedisConnection::Call(std::span<const std::string_view> 
   return ReceiveSuccess();
 }
 
-Status CheckReply(ReplyView reply) {
-  if (reply.type() != ReplyType::kError) return {};
-  const std::string_view name = reply.text().substr(0, reply.text().find(' '));
+Error ClassifyErrorReply(std::string_view text) {
+  const std::string_view name = text.substr(0, text.find(' '));
   ErrorCode code = ErrorCode::kUserError;
   if (name == "NOAUTH" || name == "WRONGPASS") code = ErrorCode::kUnauthenticated;
   if (name == "NOPERM") code = ErrorCode::kPermissionDenied;
   if (std::ranges::count(kTransientErrorCodes, name) > 0) code = ErrorCode::kUnavailable;
-  return MakeError(code, "{}", reply.text());
+  return {code, std::string(text)};
+}
+
+Status CheckReply(ReplyView reply) {
+  if (reply.type() != ReplyType::kError) return {};
+  return std::unexpected(ClassifyErrorReply(reply.text()));
 }
 
 std::optional<std::string_view> FindInfoField(std::string_view info, std::string_view name) {

@@ -39,7 +39,7 @@ class RedisConnection {
   Task<Status> ReceiveBytes();
   // An error reply is a successful result. The reply is valid until the next receive.
   Task<Result<ReplyView>> ReceiveReply();
-  // ReceiveReply, but an error reply fails: see CheckReply.
+  // ReceiveReply, but an error reply fails: see ClassifyErrorReply.
   Task<Result<ReplyView>> ReceiveSuccess();
   // Sends at once, and returns ReceiveSuccess. No earlier reply may be outstanding.
   Task<Result<ReplyView>> Call(std::span<const std::string_view> arguments);
@@ -59,9 +59,11 @@ class RedisConnection {
   std::string request_;
 };
 
-// Fails if `reply` is an error, whose text is the message. The code is kUnauthenticated for NOAUTH
+// The message is `text`. The code is kUnauthenticated for NOAUTH
 // and WRONGPASS, kPermissionDenied for NOPERM, kUnavailable for a redirection or a condition that
 // passes, such as LOADING or CLUSTERDOWN, and otherwise kUserError.
+Error ClassifyErrorReply(std::string_view text);
+// Fails with that error if `reply` is one.
 Status CheckReply(ReplyView reply);
 
 // True if an operation that failed with `error` may succeed on a new connection.

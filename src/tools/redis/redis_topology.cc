@@ -114,15 +114,15 @@ void RedisCluster::AddNodes(const RedisTopology& topology) {
 }
 
 Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
-  // A node that is cut off keeps an old view, so no node is always the first.
   const std::vector<Endpoint> nodes = nodes_;
-  std::ranges::rotate(nodes_, nodes_.begin() + 1);
   std::optional<RedisTopology> replica_topology;
   std::optional<Error> first_error;
   for (const Endpoint& node : nodes) {
     Result<NodeView> view = co_await WithTimeout(runtime_, kTopologyTimeout, FetchView(node));
     if (view && !view->is_single_replica) {
       AddNodes(view->topology);
+      // A node that is cut off keeps an old view, so no node of a cluster is always the first.
+      if (view->topology.is_cluster) std::ranges::rotate(nodes_, nodes_.begin() + 1);
       co_return std::move(view->topology);
     }
     if (view) {
