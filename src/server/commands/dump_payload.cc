@@ -13,7 +13,7 @@ constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 class LegacyReader final : public PayloadReader {
  public:
-  LegacyReader(ValueType type, std::string_view body) : type_(type), reader_(body) {}
+  LegacyReader(ValueType type, std::string_view body) : PayloadReader(body), type_(type) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (type_ == ValueType::kString && !std::exchange(has_read_string_, true)) {
@@ -27,7 +27,6 @@ class LegacyReader final : public PayloadReader {
 
  private:
   ValueType type_;
-  ByteReader reader_;
   bool has_read_string_ = false;
 };
 

@@ -44,11 +44,24 @@ class PayloadMemory {
 // Decodes one encoding of a value. A string, or an element of a list, is the value of a member.
 class PayloadReader : public PayloadMemory {
  public:
+  explicit PayloadReader(std::string_view body) : reader_(body) {}
   virtual ~PayloadReader() = default;
 
   // Returns nullopt after the last member. The member is valid until the next call. A failure is a
   // user error, or kLimitExceeded if the quota has no room for a decompressed string.
   virtual Result<std::optional<CollectionMember>> ReadNextMember() = 0;
+
+  // In a snapshot, other values follow. After the last member, remaining() starts with them.
+  void AllowTrailingBytes() { allows_trailing_bytes_ = true; }
+  std::string_view remaining() const { return reader_.remaining(); }
+
+ protected:
+  bool IsAtValidEnd() const { return reader_.ok() && (allows_trailing_bytes_ || reader_.empty()); }
+
+  ByteReader reader_;
+
+ private:
+  bool allows_trailing_bytes_ = false;
 };
 
 // A payload with a valid checksum and a supported encoding. Its members are not validated.

@@ -24,6 +24,7 @@ Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& s
   reader.ReadBytes(1);
   const uint64_t compressed_size = ReadRdbLength(reader);
   const uint64_t size = ReadRdbLength(reader);
+  const std::string_view compressed = reader.ReadBytes(compressed_size);
   if (size > kMaxBulkBytes) {
     return MakeUserError(fmt::format(
         "ERR DUMP payload has a compressed string of {} bytes, which exceeds the limit of {}", size,
@@ -34,7 +35,7 @@ Result<std::string_view> ReadCompressedString(ByteReader& reader, std::string& s
     // A string that grows would double its capacity.
     std::string().swap(storage);
   }
-  if (!DecompressLzf(reader.ReadBytes(compressed_size), size, storage)) reader.MarkInvalid();
+  if (!DecompressLzf(compressed, size, storage)) reader.MarkInvalid();
   return storage;
 }
 
@@ -86,6 +87,19 @@ Result<std::string_view> ReadRdbString(ByteReader& reader, std::string& storage,
     default:
       return reader.ReadBytes(ReadRdbLength(reader));
   }
+}
+
+void SkipRdbString(ByteReader& reader) {
+  const auto first = ByteReader(reader).ReadFixed<uint8_t>();
+  if (first < kInt8String || first > kCompressedString) {
+    reader.ReadBytes(ReadRdbLength(reader));
+    return;
+  }
+  reader.ReadBytes(1);
+  const uint64_t size =
+      first == kCompressedString ? ReadRdbLength(reader) : uint64_t{1} << (first - kInt8String);
+  if (first == kCompressedString) ReadRdbLength(reader);
+  reader.ReadBytes(size);
 }
 
 }  // namespace pinkv

@@ -18,11 +18,12 @@ void WriteRdbFixed(ReplyWriter& reply, auto value) {
 void WriteRdbLength(ReplyWriter& reply, uint64_t length);
 void WriteRdbString(ReplyWriter& reply, std::string_view bytes);
 
-// In both, invalid input clears reader.ok().
+// In these, invalid input clears reader.ok().
 uint64_t ReadRdbLength(ByteReader& reader);
 // The result points into the input, or into `storage` if it had to be decoded. The growth of
 // `storage` is charged to `memory`.
 Result<std::string_view> ReadRdbString(ByteReader& reader, std::string& storage,
                                        PayloadMemory& memory);
+void SkipRdbString(ByteReader& reader);
 
 }  // namespace pinkv

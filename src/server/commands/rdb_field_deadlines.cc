@@ -18,13 +18,13 @@ template <RdbHashType kType>
 class HashReader final : public PayloadReader {
  public:
   explicit HashReader(std::string_view body)
-      : reader_(body),
+      : PayloadReader(body),
         min_deadline_(kType == kValkeyHash ? 0 : reader_.ReadFixed<uint64_t>()),
         remaining_count_(kType == kRedisListpack ? 0 : ReadRdbLength(reader_)) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     ASSIGN_OR_RETURN(const auto field, kType == kRedisListpack ? ReadElements() : ReadStrings());
-    if (!reader_.ok() || (field ? field->expiry < 0 : !reader_.empty())) {
+    if (!reader_.ok() || (field ? field->expiry < 0 : !IsAtValidEnd())) {
       return MakeUserError(kBadPayloadError);
     }
     return field;
@@ -64,7 +64,6 @@ class HashReader final : public PayloadReader {
     return CollectionMember{.name = *name, .value = *value, .expiry = *deadline};
   }
 
-  ByteReader reader_;
   const uint64_t min_deadline_;
   uint64_t remaining_count_;
   std::string listpack_;

@@ -27,13 +27,13 @@ std::unexpected<Error> MakeUnsupportedError(std::string_view encoding_name) {
 class PlainReader final : public PayloadReader {
  public:
   PlainReader(ValueType type, std::string_view body)
-      : type_(type),
-        reader_(body),
+      : PayloadReader(body),
+        type_(type),
         remaining_count_(type == ValueType::kString ? 1 : ReadRdbLength(reader_)) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (remaining_count_ == 0) {
-      if (!reader_.ok() || !reader_.empty()) return MakeUserError(kBadPayloadError);
+      if (!IsAtValidEnd()) return MakeUserError(kBadPayloadError);
       return std::nullopt;
     }
     --remaining_count_;
@@ -52,7 +52,6 @@ class PlainReader final : public PayloadReader {
 
  private:
   ValueType type_;
-  ByteReader reader_;
   uint64_t remaining_count_;
   std::string decoded_name_;
   std::string decoded_value_;
@@ -66,12 +65,12 @@ std::unique_ptr<PayloadReader> CreatePlainReader(ValueType type, std::string_vie
 template <CompactEncoding Encoding>
 class SequenceReader final : public PayloadReader {
  public:
-  SequenceReader(ValueType type, std::string_view body) : type_(type), body_(body) {}
+  SequenceReader(ValueType type, std::string_view body) : PayloadReader(body), type_(type) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (!elements_) {
-      ASSIGN_OR_RETURN(const std::string_view bytes, ReadRdbString(body_, decompressed_, *this));
-      if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
+      ASSIGN_OR_RETURN(const std::string_view bytes, ReadRdbString(reader_, decompressed_, *this));
+      if (!IsAtValidEnd()) return MakeUserError(kBadPayloadError);
       elements_.emplace(Encoding, bytes);
     }
     const std::optional<std::string_view> name = elements_->ReadElement(decoded_name_);
@@ -89,7 +88,6 @@ class SequenceReader final : public PayloadReader {
 
  private:
   ValueType type_;
-  ByteReader body_;
   std::string decompressed_;
   std::optional<CompactReader> elements_;
   std::string decoded_name_;
@@ -107,7 +105,7 @@ template <CompactEncoding Encoding>
 class QuicklistReader final : public PayloadReader {
  public:
   explicit QuicklistReader(std::string_view body)
-      : body_(body), node_count_(ReadRdbLength(body_)) {}
+      : PayloadReader(body), node_count_(ReadRdbLength(reader_)) {}
 
   Result<std::optional<CollectionMember>> ReadNextMember() override {
     if (elements_) {
@@ -118,18 +116,18 @@ class QuicklistReader final : public PayloadReader {
       elements_.reset();
     }
     if (node_count_ == 0) {
-      if (!body_.ok() || !body_.empty()) return MakeUserError(kBadPayloadError);
+      if (!IsAtValidEnd()) return MakeUserError(kBadPayloadError);
       return std::nullopt;
     }
     --node_count_;
     const uint64_t container =
-        Encoding == CompactEncoding::kListpack ? ReadRdbLength(body_) : kPacked;
+        Encoding == CompactEncoding::kListpack ? ReadRdbLength(reader_) : kPacked;
     ASSIGN_OR_RETURN(std::optional<std::string_view> value,
-                     ReadRdbString(body_, decompressed_, *this));
+                     ReadRdbString(reader_, decompressed_, *this));
     // No Redis writes an empty node, and skipping many would be one long step.
     if (container == kPacked)
       value = elements_.emplace(Encoding, *value).ReadElement(decoded_element_);
-    if (!body_.ok() || !value || (container != kPacked && container != kPlain)) {
+    if (!reader_.ok() || !value || (container != kPacked && container != kPlain)) {
       return MakeUserError(kBadPayloadError);
     }
     return CollectionMember{.value = *value};
@@ -139,7 +137,6 @@ class QuicklistReader final : public PayloadReader {
   static constexpr uint64_t kPlain = 1;
   static constexpr uint64_t kPacked = 2;
 
-  ByteReader body_;
   uint64_t node_count_;  // Of those that it has not begun.
   std::string decompressed_;
   std::optional<CompactReader> elements_;
@@ -250,17 +247,17 @@ Result<DumpPayload> ParseRdbPayload(std::string_view content) {
   // A later version only adds types, so the type decides whether the payload is readable.
   content.remove_suffix(sizeof(kWrittenVersion));
   if (content.empty()) return MakeUserError(kBadPayloadError);
-  const auto id = static_cast<uint8_t>(content.front());
-  if (auto hash =
-          ParseHashWithDeadlines(id, LoadFixed<uint16_t>(content.end()), content.substr(1))) {
-    return *hash;
-  }
+  return ParseRdbValue(content.front(), LoadFixed<uint16_t>(content.end()), content.substr(1));
+}
+
+Result<DumpPayload> ParseRdbValue(uint8_t id, uint16_t version, std::string_view body) {
+  if (auto hash = ParseHashWithDeadlines(id, version, body)) return *hash;
   const RdbEncoding* encoding = std::ranges::find(kEncodings, id, &RdbEncoding::id);
   if (encoding == std::end(kEncodings)) return MakeUnsupportedError(fmt::format("RDB type {}", id));
   if (encoding->create_reader == nullptr && encoding->type != ValueType::kStream) {
     return MakeUnsupportedError(encoding->name);
   }
-  return DumpPayload{encoding->type, content.substr(1), encoding->create_reader,
+  return DumpPayload{encoding->type, body, encoding->create_reader,
                      /*allows_duplicates=*/false, id};
 }
 

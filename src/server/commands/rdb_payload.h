@@ -23,5 +23,7 @@ void WriteRdbVersion(ReplyWriter& reply, ValueType type);
 // `content` is a payload without its checksum, which the caller has verified. A failure is a user
 // error, which names an unsupported type or encoding.
 Result<DumpPayload> ParseRdbPayload(std::string_view content);
+// The same for a value of the RDB type `id`, with which `body` starts.
+Result<DumpPayload> ParseRdbValue(uint8_t id, uint16_t version, std::string_view body);
 
 }  // namespace pinkv

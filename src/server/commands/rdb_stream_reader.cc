@@ -1,63 +1,24 @@
 // RESTORE of a stream.
 #include <algorithm>
-#include <bit>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "server/commands/consumer_group.h"
 #include "server/commands/handler_support.h"
-#include "server/commands/member.h"
-#include "server/commands/rdb_compact.h"
 #include "server/commands/rdb_encoding.h"
 #include "server/commands/rdb_stream.h"
-#include "server/resp/numbers.h"
+#include "server/commands/rdb_stream_node.h"
 
 namespace pinkv {
 namespace {
 
 // A node has its field names only once, so a small payload could otherwise fill the disk.
 constexpr uint64_t kMaxDecodedBytes = 4 * kGiB;
-constexpr size_t kRawIdBytes = 16;
 // An ID, a time and a count.
-constexpr size_t kMinPendingEntryBytes = kRawIdBytes + 9;
+constexpr size_t kMinPendingEntryBytes = kRawStreamIdBytes + 9;
 
 std::unexpected<Error> MakeFormatError() { return MakeUserError(kBadPayloadError); }
-
-StreamId ReadRawId(ByteReader& reader) {
-  return {std::byteswap(reader.ReadFixed<uint64_t>()), std::byteswap(reader.ReadFixed<uint64_t>())};
-}
-
-StreamId ReadIdLengths(ByteReader& reader) {
-  return {ReadRdbLength(reader), ReadRdbLength(reader)};
-}
-
-// The elements of one node. A missing or invalid one clears ok().
-class NodeElements {
- public:
-  explicit NodeElements(std::string_view listpack)
-      : elements_(CompactEncoding::kListpack, listpack) {}
-
-  bool ok() const { return is_valid_; }
-  bool ReadEnd() { return !elements_.ReadElement(storage_) && elements_.ok(); }
-
-  // Valid until the next read.
-  std::string_view ReadString() {
-    const std::optional<std::string_view> element = elements_.ReadElement(storage_);
-    is_valid_ &= element.has_value();
-    return element.value_or("");
-  }
-  uint64_t ReadInteger() {
-    const std::optional<int64_t> value = ParseInteger(ReadString());
-    is_valid_ &= value.has_value();
-    return value.value_or(0);
-  }
-
- private:
-  CompactReader elements_;
-  std::string storage_;
-  bool is_valid_ = true;
-};
 
 // One pass over a payload. It builds `target`, or only validates if that is null.
 class StreamDecoder {
@@ -97,49 +58,26 @@ class StreamDecoder {
   }
 
   Task<Status> DecodeNode() {
-    CO_ASSIGN_OR_RETURN(const std::string_view key, ReadRdbString(reader_, storage_, memory_));
-    if (key.size() != kRawIdBytes) co_return MakeFormatError();
-    ByteReader key_reader(key);
-    const StreamId base_id = ReadRawId(key_reader);
-    CO_ASSIGN_OR_RETURN(const std::string_view listpack, ReadRdbString(reader_, storage_, memory_));
-    NodeElements elements(listpack);
-    uint64_t live_count = elements.ReadInteger();
-    uint64_t deleted_count = elements.ReadInteger();
-    const uint64_t name_count = elements.ReadInteger();
-    std::string names;
-    for (uint64_t index = 1; index <= name_count && elements.ok(); ++index) {
-      AppendLengthPrefixed(names, elements.ReadString());
+    CO_ASSIGN_OR_RETURN(RdbStreamNode node, RdbStreamNode::Read(reader_, storage_, memory_));
+    for (uint64_t index = 1; node.ReadSharedName(); ++index) {
       if (index % kScannedEntriesPerIteration == 0) CO_RETURN_IF_ERROR(co_await PaceLoop(context_));
     }
-    if (elements.ReadInteger() != 0) co_return MakeFormatError();
-
-    while (live_count > 0 || deleted_count > 0) {
-      const uint64_t flags = elements.ReadInteger();
-      const StreamId id{base_id.millis + elements.ReadInteger(),
-                        base_id.sequence + elements.ReadInteger()};
-      const bool has_same_names = (flags & kSameFieldsFlag) != 0;
-      const uint64_t field_count = has_same_names ? name_count : elements.ReadInteger();
+    while (const std::optional<RdbStreamNode::Entry> entry = node.BeginEntry()) {
       fields_.clear();
-      AppendVarint(fields_, 2 * field_count);
-      ByteReader name_reader(names);
-      for (uint64_t index = 1; index <= field_count && elements.ok(); ++index) {
-        AppendLengthPrefixed(fields_,
-                             has_same_names ? ReadMemberPart(name_reader) : elements.ReadString());
-        AppendLengthPrefixed(fields_, elements.ReadString());
+      AppendVarint(fields_, 2 * entry->field_count);
+      for (uint64_t index = 1; index <= entry->field_count && node.ok(); ++index) {
+        AppendLengthPrefixed(fields_, node.ReadFieldName());
+        AppendLengthPrefixed(fields_, node.ReadFieldValue());
         CO_RETURN_IF_ERROR(CheckStreamEntrySize(fields_.size()));
         if (index % kScannedEntriesPerIteration == 0)
           CO_RETURN_IF_ERROR(co_await PaceLoop(context_));
       }
-      elements.ReadInteger();  // The number of elements, for backward iteration.
-      const bool is_deleted = (flags & kDeletedEntryFlag) != 0;
-      if (!elements.ok() || field_count == 0 || (is_deleted ? deleted_count : live_count)-- == 0) {
-        co_return MakeFormatError();
-      }
+      if (!node.ok()) break;
       CO_RETURN_IF_ERROR(CountDecodedBytes(fields_.size()));
-      if (!is_deleted) CO_RETURN_IF_ERROR(AddEntry(id));
+      if (!entry->is_deleted) CO_RETURN_IF_ERROR(AddEntry(entry->id));
       CO_RETURN_IF_ERROR(co_await FinishItem(CountIterations(fields_)));
     }
-    if (!elements.ok() || !elements.ReadEnd()) co_return MakeFormatError();
+    if (!node.ok()) co_return MakeFormatError();
     co_return co_await FinishItem();
   }
 
@@ -163,11 +101,11 @@ class StreamDecoder {
     const StreamId top_id = metadata.last_id;
     if (target_ != nullptr) metadata = target_->metadata();
     if (ReadRdbLength(reader_) != extent_.length) return MakeFormatError();
-    metadata.last_id = ReadIdLengths(reader_);
+    metadata.last_id = ReadRdbStreamId(reader_);
     if (metadata.last_id < top_id) return MakeFormatError();
     if (rdb_type_ >= RdbStreamType::kWithCounters) {
-      ReadIdLengths(reader_);  // The first ID.
-      metadata.max_deleted_id = ReadIdLengths(reader_);
+      ReadRdbStreamId(reader_);  // The first ID.
+      metadata.max_deleted_id = ReadRdbStreamId(reader_);
       metadata.added_count = ReadRdbLength(reader_);
     }
     if (target_ != nullptr) target_->EditMetadata() = metadata;
@@ -184,7 +122,7 @@ class StreamDecoder {
   }
 
   Task<Status> DecodeGroup(std::string_view name) {
-    const StreamId last_id = ReadIdLengths(reader_);
+    const StreamId last_id = ReadRdbStreamId(reader_);
     std::optional<uint64_t> read_count = rdb_type_ >= RdbStreamType::kWithCounters
                                              ? ReadRdbLength(reader_)
                                              : extent_.CountAddedUpTo(last_id);
@@ -229,7 +167,7 @@ class StreamDecoder {
     pending_.reserve(count);
     is_assigned_.assign(count, false);
     while (pending_.size() < count) {
-      const UnassignedEntry entry{ReadRawId(reader_), reader_.ReadFixed<UnixMillis>(),
+      const UnassignedEntry entry{ReadRawStreamId(reader_), reader_.ReadFixed<UnixMillis>(),
                                   ReadRdbLength(reader_)};
       if (!pending_.empty() && entry.id <= pending_.back().id) co_return MakeFormatError();
       pending_.push_back(entry);
@@ -250,7 +188,7 @@ class StreamDecoder {
       }
     }
     for (; pending_count > 0; --pending_count) {
-      const StreamId id = ReadRawId(reader_);
+      const StreamId id = ReadRawStreamId(reader_);
       const auto entry = std::ranges::lower_bound(pending_, id, {}, &UnassignedEntry::id);
       if (entry == pending_.end() || entry->id != id || is_assigned_[entry - pending_.begin()]) {
         co_return MakeFormatError();
@@ -269,18 +207,18 @@ class StreamDecoder {
 
   // What XADD IDMP remembers. pinkv lacks that option.
   Task<Status> SkipProducers() {
-    ReadIdLengths(reader_);  // Two settings.
+    ReadRdbStreamId(reader_);  // Two settings.
     for (uint64_t producer_count = ReadRdbLength(reader_); producer_count > 0; --producer_count) {
       CO_RETURN_IF_ERROR(ReadRdbString(reader_, storage_, memory_));
       for (uint64_t count = ReadRdbLength(reader_); count > 0; --count) {
         CO_ASSIGN_OR_RETURN(const std::string_view token,
                             ReadRdbString(reader_, storage_, memory_));
-        ReadIdLengths(reader_);
+        ReadRdbStreamId(reader_);
         CO_RETURN_IF_ERROR(co_await FinishItem(CountIterations(token)));
       }
       CO_RETURN_IF_ERROR(co_await FinishItem());
     }
-    ReadIdLengths(reader_);  // Two counters.
+    ReadRdbStreamId(reader_);  // Two counters.
     co_return {};
   }
 
