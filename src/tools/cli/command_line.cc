@@ -52,6 +52,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   DefineRecoverySubcommands(registry);
   DefineBackupSubcommands(registry);
   DefineArchiveSubcommands(registry);
+  DefineImportSubcommands(registry);
   AddPathChecks(application);
   AddPathChecks(node_flag_parser);
 

@@ -17,5 +17,7 @@ void DefineRecoverySubcommands(CommandRegistry& registry);
 void DefineBackupSubcommands(CommandRegistry& registry);
 // archive
 void DefineArchiveSubcommands(CommandRegistry& registry);
+// import
+void DefineImportSubcommands(CommandRegistry& registry);
 
 }  // namespace pinkv

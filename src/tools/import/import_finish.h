@@ -1,0 +1,26 @@
+// `pinkv import finish`: proves that the cluster has the source's last write, and opens it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "tools/import/import_status.h"
+#include "tools/redis/redis_topology.h"
+
+namespace pinkv {
+
+struct FinishReport {
+  uint64_t key_count = 0;
+  size_t compared_key_count = 0;
+  // Set if the source was written, or became unreachable, while the slots were being opened.
+  std::string warning;
+};
+
+// `target` names client ports of `cluster`. `report_wait` is called about once a second while a
+// shard is not ready. Unless the error says otherwise, a failure leaves the import running.
+Task<Result<FinishReport>> FinishImport(const ClusterAccess& cluster, RedisCluster& source,
+                                        RedisCluster& target,
+                                        std::function<void(const ImportStatus&)> report_wait);
+
+}  // namespace pinkv

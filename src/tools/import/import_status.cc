@@ -1,0 +1,74 @@
+#include "tools/import/import_status.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace pinkv {
+namespace {
+
+// It includes the difference between the clocks of the importer and the reader.
+constexpr int64_t kMaxProgressAgeMillis = 10'000;
+
+}  // namespace
+
+Result<ImportStatus> SummarizeImport(const FollowingStatus& status, UnixMillis now) {
+  ImportStatus summary{.key_count = status.key_count};
+  const std::optional<SourceSession> session = status.FindLatestSession();
+  if (!session || session->kind != SourceKind::kImport) return summary;
+  summary.source = session->source;
+  const bool is_open = session->state == SessionState::kFollowing;
+  if (!status.GetSlots(SessionState::kFinished).empty()) {
+    summary.state = is_open ? ImportState::kFinishing : ImportState::kFinished;
+    return summary;
+  }
+  if (!is_open) {
+    summary.state = ImportState::kAborted;
+    return summary;
+  }
+  bool is_following = true;
+  size_t slot_count = 0;
+  for (const auto& [slot, encoded] : status.positions) {
+    ASSIGN_OR_RETURN(ImportPosition position, DecodeImportPosition(encoded));
+    if (!position.progress) continue;
+    const ShardProgress& shard = summary.shards[slot] = std::move(*position.progress);
+    is_following &=
+        shard.phase == ImportPhase::kFollowing && DescribeShardProblem(shard, now).empty();
+    slot_count += shard.slot_count;
+  }
+  summary.state =
+      is_following && slot_count == kSlotCount ? ImportState::kFollowing : ImportState::kCopying;
+  return summary;
+}
+
+std::string DescribeShardProblem(const ShardProgress& shard, UnixMillis now) {
+  if (shard.has_failed) return "its importer has stopped: " + shard.error;
+  if (const int64_t age = now - shard.update_time; age > kMaxProgressAgeMillis) {
+    return fmt::format("no importer has reported for {} s", age / 1000);
+  }
+  return shard.error;
+}
+
+void ImportTotals::Add(const ShardProgress& shard) {
+  slot_count += shard.slot_count;
+  loaded_key_count += shard.loaded_key_count;
+  total_key_count += shard.total_key_count;
+  lag_bytes += shard.lag_bytes;
+  lag_millis = std::max(lag_millis, shard.lag_millis);
+  remaining_millis = std::max(remaining_millis, shard.remaining_millis);
+  ++shard_counts[shard.phase];
+}
+
+std::string_view GetStateName(ImportState state) {
+  constexpr std::array kNames = {"none",      "copying",  "following",
+                                 "finishing", "finished", "aborted"};
+  return kNames.at(std::to_underlying(state));
+}
+
+std::string_view GetPhaseName(ImportPhase phase) {
+  constexpr std::array kNames = {"queued",  "receiving",   "checking",
+                                 "loading", "catching-up", "following"};
+  return kNames.at(std::to_underlying(phase));
+}
+
+}  // namespace pinkv

@@ -1,0 +1,40 @@
+// A connection on which this process is a replica of one Redis or Valkey server.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "tools/import/spool.h"
+#include "tools/redis/redis_connection.h"
+
+namespace pinkv {
+
+class ReplicaLink {
+ public:
+  struct Reply {
+    std::string replication_id;
+    std::optional<uint64_t> snapshot_offset;  // Set if a snapshot precedes the stream.
+  };
+
+  explicit ReplicaLink(RedisConnection connection);
+
+  RedisConnection& connection() { return connection_; }
+
+  // Both fail with kPermissionDenied if the server refuses PSYNC.
+  Task<Result<Reply>> RequestSnapshot();
+  Task<Result<Reply>> RequestStream(std::string replication_id, uint64_t received_offset);
+  // `total_bytes` is set unless the server sends the snapshot while it creates it.
+  Task<Status> ReceiveSnapshot(SpoolFile& file, uint64_t& received_bytes, uint64_t& total_bytes);
+  // The server needs one to start the stream, and then one every few seconds.
+  void SendAcknowledgement(uint64_t offset);
+
+ private:
+  Task<Result<Reply>> Synchronize(std::string replication_id, std::string offset);
+  Task<Result<std::string>> ReceiveLine();
+  std::unexpected<Error> MakeProtocolError(std::string_view line) const;
+
+  RedisConnection connection_;
+};
+
+}  // namespace pinkv

@@ -1,0 +1,234 @@
+#include "tools/import/shard_follower.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "tools/import/stream_applier.h"
+
+namespace pinkv {
+namespace {
+
+// Also the precision of the deadlines that Redis 6 replicates as TTLs.
+constexpr Duration kSampleInterval = 100ms;
+constexpr uint64_t kMaxCaughtUpLagMillis = 500;
+// A pass over a snapshot yields after either.
+constexpr int kStepsPerYield = 1024;
+constexpr size_t kBytesPerYield = 128 * kKiB;
+constexpr int kYieldsPerPageRelease = 128;
+
+}  // namespace
+
+Task<Status> ShardFollower::RunAttempt() {
+  if (progress().write_digest) writer().ResetProgress();
+  if (progress().is_loaded()) progress().phase = ImportPhase::kCatchingUp;
+  received_offset_ = progress().applied_offset;
+  spool_.Clear();
+  samples_.clear();
+  is_streaming_ = false;
+  link_.reset();
+  co_return co_await Race(runtime(), Replicate(), SampleOffsets());
+}
+
+Task<Status> ShardFollower::Replicate() {
+  CO_RETURN_IF_ERROR(co_await writer().CommitProgress());
+  std::optional<Snapshot> snapshot;
+  if (!progress().is_loaded()) {
+    CO_ASSIGN_OR_RETURN(snapshot, co_await ObtainSnapshot());
+  }
+  co_return co_await Race(runtime(), ReceiveStream(), ApplySnapshotAndStream(std::move(snapshot)));
+}
+
+uint64_t ShardFollower::UpdateProgress() {
+  ShardProgress& progress = this->progress();
+  if (link_ && is_streaming_) link_->SendAcknowledgement(progress.applied_offset);
+  if (!progress.is_loaded()) {
+    return progress.work_total - std::min(progress.work_done, progress.work_total);
+  }
+  while (samples_.size() > 1 && samples_.front().offset <= progress.applied_offset) {
+    samples_.pop_front();
+  }
+  if (samples_.empty()) return 0;
+  const bool is_behind = samples_.back().offset > progress.applied_offset;
+  progress.lag_bytes = is_behind ? samples_.back().offset - progress.applied_offset : 0;
+  progress.lag_millis =
+      is_behind ? std::max<int64_t>(runtime().GetUnixTime() - samples_.front().time, 0) : 0;
+  // The first sample of a restarted importer is younger than the commands before it.
+  if (is_streaming_ && progress.lag_millis <= kMaxCaughtUpLagMillis &&
+      progress.applied_offset >= first_sampled_offset_) {
+    progress.phase = ImportPhase::kFollowing;
+  }
+  return progress.lag_bytes;
+}
+
+Task<Result<ReplicationInfo>> ShardFollower::OpenLink(Endpoint primary) {
+  CO_ASSIGN_OR_RETURN(RedisConnection connection, co_await context_.source.Connect(primary));
+  CO_ASSIGN_OR_RETURN(ReplicationInfo info, co_await FetchReplicationInfo(connection));
+  if (context_.is_source_cluster) {
+    // A deposed primary that is cut off from the others would offer an outdated snapshot.
+    CO_ASSIGN_OR_RETURN(const ReplyView state, co_await connection.Call({"CLUSTER", "INFO"}));
+    if (!info.is_primary || FindInfoField(state.text(), "cluster_state") != "ok") {
+      co_return MakeError(ErrorCode::kUnavailable, "{} is a replica, or its cluster is down",
+                          primary.ToString());
+    }
+  }
+  link_ = std::make_unique<ReplicaLink>(std::move(connection));
+  co_return info;
+}
+
+Task<Result<ShardFollower::Snapshot>> ShardFollower::ObtainSnapshot() {
+  Semaphore::Permit permit = co_await context_.snapshot_permits.Acquire();
+  progress().phase = ImportPhase::kReceiving;
+  while (true) {
+    Result<Snapshot> snapshot = co_await RunWhilePrimary(primary(), ReceiveSnapshot(primary()));
+    if (snapshot) {
+      snapshot->permit = std::move(permit);
+      co_return snapshot;
+    }
+    link_.reset();
+    CO_RETURN_IF_ERROR(co_await DelayRetry(snapshot.error()));
+  }
+}
+
+Task<Result<ShardFollower::Snapshot>> ShardFollower::ReceiveSnapshot(Endpoint primary) {
+  CO_ASSIGN_OR_RETURN(SpoolFile file, SpoolFile::Create(context_.spool_directory));
+  CO_RETURN_IF_ERROR(co_await OpenLink(primary));
+  CO_ASSIGN_OR_RETURN(const ReplicaLink::Reply reply, co_await link_->RequestSnapshot());
+  progress().error.clear();
+  progress().replication_id = reply.replication_id;
+  samples_.clear();
+  CO_RETURN_IF_ERROR(
+      co_await link_->ReceiveSnapshot(file, progress().work_done, progress().work_total));
+  received_offset_ = reply.snapshot_offset.value_or(0);
+  CO_ASSIGN_OR_RETURN(MappedFile mapping, file.Map());
+  is_streaming_ = true;
+  co_return Snapshot{.file = std::move(mapping), .offset = received_offset_};
+}
+
+Task<Status> ShardFollower::ReceiveStream() {
+  while (true) {
+    const Endpoint endpoint = link_ ? link_->connection().endpoint() : primary();
+    const Status status = co_await RunWhilePrimary(endpoint, ReceiveStreamFrom(endpoint));
+    is_streaming_ = false;
+    link_.reset();
+    if (status) {
+      LogWarning(
+          "shard {}: it cannot continue the stream at offset {}, because its backlog is too short "
+          "or a failover has lost writes; taking a new snapshot",
+          endpoint.ToString(), received_offset_);
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await DelayRetry(status.error()));
+  }
+}
+
+Task<Status> ShardFollower::ReceiveStreamFrom(Endpoint primary) {
+  if (!is_streaming_) {
+    CO_ASSIGN_OR_RETURN(is_streaming_, co_await ContinueStream(primary));
+    if (!is_streaming_) co_return {};
+    progress().error.clear();
+  }
+  for (RedisConnection& connection = link_->connection();;) {
+    const std::string_view bytes = connection.socket().input();
+    CO_RETURN_IF_ERROR(spool_.Append(bytes));
+    received_offset_ += bytes.size();
+    connection.socket().Consume(bytes.size());
+    spool_grown_.NotifyAll();
+    CO_RETURN_IF_ERROR(co_await connection.ReceiveBytes());
+  }
+}
+
+Task<Result<bool>> ShardFollower::ContinueStream(Endpoint primary) {
+  CO_ASSIGN_OR_RETURN(const ReplicationInfo info, co_await OpenLink(primary));
+  // After a restart, some slots are ahead of the received offset. A promoted replica that lacks
+  // their commands would still accept PSYNC.
+  const std::string id = progress().replication_id;
+  if (!info.CanContinue(id, received_offset_, writer().GetHighestOffset())) co_return false;
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await link_->RequestStream(id, received_offset_));
+  if (reply.snapshot_offset) co_return false;
+  if (reply.replication_id != info.replication_id) {
+    co_return MakeError(ErrorCode::kUnavailable, "{} has just changed its role",
+                        primary.ToString());
+  }
+  // The history's id is durable before any of its commands. An earlier try may have set it only.
+  progress().replication_id = reply.replication_id;
+  CO_RETURN_IF_ERROR(co_await writer().CommitProgress());
+  co_return true;
+}
+
+Task<Status> ShardFollower::ApplySnapshotAndStream(std::optional<Snapshot> snapshot) {
+  if (snapshot) CO_RETURN_IF_ERROR(co_await LoadSnapshot(std::move(*snapshot)));
+  StreamApplier applier(writer(), scope_);
+  const auto get_time = [this](uint64_t offset) { return EstimateWriteTime(offset); };
+  while (true) {
+    while (spool_.empty()) co_await spool_grown_.Wait();
+    CO_RETURN_IF_ERROR(spool_.TakeBytes(applier.input()));
+    CO_RETURN_IF_ERROR(co_await applier.ApplyInput(get_time));
+    CO_RETURN_IF_ERROR(co_await writer().ingest_writer().WaitForCapacity());
+  }
+}
+
+// The first pass names every key that pinkv cannot hold, before the slots lose what they have.
+Task<Status> ShardFollower::LoadSnapshot(Snapshot snapshot) {
+  progress().phase = ImportPhase::kChecking;
+  SnapshotReader checker(snapshot.file.bytes(), scope_, /*verifies_checksum=*/true);
+  CO_RETURN_IF_ERROR(co_await ReadSnapshot(snapshot.file, checker, [](SlotId, Arguments) {}));
+  progress().total_key_count = checker.key_count();
+  CO_RETURN_IF_ERROR(co_await writer().BeginSnapshot());
+
+  progress().phase = ImportPhase::kLoading;
+  SnapshotReader loader(snapshot.file.bytes(), scope_, /*verifies_checksum=*/false);
+  CO_RETURN_IF_ERROR(
+      co_await ReadSnapshot(snapshot.file, loader, [&](SlotId slot, Arguments arguments) {
+        writer().LoadCommand(slot, arguments);
+        progress().loaded_key_count = loader.key_count();
+      }));
+  co_return co_await writer().EndSnapshot(ImportPhase::kCatchingUp, snapshot.offset,
+                                          loader.stream_database());
+}
+
+Task<Status> ShardFollower::ReadSnapshot(const MappedFile& file, SnapshotReader& reader,
+                                         SnapshotReader::Sink sink) {
+  progress().work_total = file.bytes().size();
+  for (int yield_count = 1;; ++yield_count) {
+    const size_t end_offset = reader.GetOffset() + kBytesPerYield;
+    for (int step = 0; step < kStepsPerYield && reader.GetOffset() < end_offset; ++step) {
+      CO_ASSIGN_OR_RETURN(const bool is_complete, reader.ReadStep(sink));
+      progress().work_done = reader.GetOffset();
+      if (is_complete) co_return {};
+      if (!writer().ingest_writer().HasCapacity()) break;
+    }
+    if (yield_count % kYieldsPerPageRelease == 0) file.ReleasePages();
+    CO_RETURN_IF_ERROR(co_await writer().ingest_writer().WaitForCapacity());
+  }
+}
+
+// Its failures are also those of the link, which reports them.
+Task<Status> ShardFollower::SampleOffsets() {
+  while (true) {
+    std::ignore = co_await RunWhilePrimary(primary(), SampleOffsetsOf(primary()));
+    co_await runtime().Sleep(kSampleInterval);
+  }
+}
+
+Task<Status> ShardFollower::SampleOffsetsOf(Endpoint primary) {
+  CO_ASSIGN_OR_RETURN(RedisConnection connection, co_await context_.source.Connect(primary));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ReplicationInfo info, co_await FetchReplicationInfo(connection));
+    if (info.replication_id == progress().replication_id) {
+      // A failover has lost these bytes before they arrived.
+      while (!samples_.empty() && samples_.back().offset > info.offset) samples_.pop_back();
+      if (samples_.empty()) first_sampled_offset_ = info.offset;
+      if (samples_.empty() || samples_.back().offset < info.offset) {
+        samples_.push_back({info.offset, runtime().GetUnixTime()});
+      }
+    }
+    co_await runtime().Sleep(kSampleInterval);
+  }
+}
+
+UnixMillis ShardFollower::EstimateWriteTime(uint64_t offset) const {
+  const auto sample = std::ranges::lower_bound(samples_, offset, {}, &OffsetSample::offset);
+  return sample != samples_.end() ? sample->time : runtime().GetUnixTime();
+}
+
+}  // namespace pinkv

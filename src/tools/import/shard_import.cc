@@ -1,0 +1,113 @@
+#include "tools/import/shard_import.h"
+
+#include "base/logging.h"
+
+namespace pinkv {
+namespace {
+
+// `import finish` waits for the next publication.
+constexpr Duration kPublicationInterval = 100ms;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kRateInterval = 10s;
+constexpr Duration kFailureStorageTimeout = 10s;
+
+}  // namespace
+
+ShardImport::ShardImport(ImportContext& context, const RedisShard& shard)
+    : context_(context),
+      scope_(shard.slots, context.source.location().database),
+      slots_(shard.slots),
+      primary_(shard.primary),
+      primary_changed_(context.cluster.runtime) {}
+
+void ShardImport::SetPrimary(const Endpoint& primary) {
+  primary_ = primary;
+  primary_changed_.NotifyAll();
+}
+
+Task<Status> ShardImport::Run() {
+  for (bool needs_snapshot = false;; needs_snapshot = true) {
+    CO_RETURN_IF_ERROR(co_await AttachWriter());
+    if (needs_snapshot) writer_->ResetProgress();
+    const Status status = co_await Race(runtime(), RunAttempt(), PublishPeriodically());
+    const Status writer_status = writer_->ingest_writer().status();
+    if (status && writer_status) continue;
+    Error error = writer_status ? status.error() : writer_status.error();
+    if (!writer_status) {
+      if (error.code == ErrorCode::kAborted || error.code == ErrorCode::kConflict) {
+        co_return writer_status;
+      }
+      if (error.code == ErrorCode::kDataLoss) continue;
+      if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kLimitExceeded) {
+        error = {ErrorCode::kLimitExceeded,
+                 fmt::format("pinkv cannot apply a command of the source: {}", error)};
+      }
+    }
+    error.message = fmt::format("shard {}: {}", primary_.ToString(), error);
+    const Status stored =
+        co_await WithTimeout(runtime(), kFailureStorageTimeout, StoreFailure(error));
+    if (!stored) LogWarning("cannot store the import's failure: {}", stored.error());
+    co_return std::unexpected(std::move(error));
+  }
+}
+
+Task<Status> ShardImport::AttachWriter() {
+  writer_.reset();
+  CO_ASSIGN_OR_RETURN(const auto epochs, co_await FetchRecoveryEpochsWithRetry(context_.cluster));
+  CO_ASSIGN_OR_RETURN(auto writer, co_await IngestWriter::Attach(context_.cluster, slots_));
+  const uint64_t digest = ComputeLayoutDigest(slots_, context_.source.location().database, epochs);
+  CO_ASSIGN_OR_RETURN(writer_, ShardWriter::Create(runtime(), std::move(writer), slots_, digest));
+  progress().primary = primary_;
+  co_return {};
+}
+
+Task<Status> ShardImport::PublishPeriodically() {
+  while (true) {
+    CO_RETURN_IF_ERROR(writer_->ingest_writer().status());
+    progress().primary = primary_;
+    EstimateRemainingTime(UpdateProgress());
+    writer_->PublishProgress();
+    co_await runtime().Sleep(kPublicationInterval);
+  }
+}
+
+void ShardImport::EstimateRemainingTime(uint64_t remaining_work) {
+  const MonotonicTime now = runtime().Now();
+  work_samples_.push_back({now, progress().phase, remaining_work});
+  while (work_samples_.front().phase != progress().phase ||
+         now - work_samples_.front().time > kRateInterval) {
+    work_samples_.pop_front();
+  }
+  const WorkSample& oldest = work_samples_.front();
+  progress().remaining_millis.reset();
+  if (progress().phase == ImportPhase::kFollowing || remaining_work >= oldest.remaining_work)
+    return;
+  progress().remaining_millis = static_cast<uint64_t>(
+      1000 * ToFractionalSeconds(now - oldest.time) * static_cast<double>(remaining_work) /
+      static_cast<double>(oldest.remaining_work - remaining_work));
+}
+
+Task<Status> ShardImport::DelayRetry(Error error) {
+  if (!IsTransientError(error) || !writer_->ingest_writer().status()) {
+    co_return std::unexpected(std::move(error));
+  }
+  if (error.message != progress().error) {
+    LogWarning("shard {}: {}; retrying", primary_.ToString(), error);
+  }
+  progress().error = std::move(error.message);
+  co_await runtime().Sleep(kRetryDelay);
+  co_return {};
+}
+
+Task<Status> ShardImport::StoreFailure(Error error) {
+  CO_RETURN_IF_ERROR(co_await AttachWriter());
+  // The stream would lead to the same command again.
+  if (error.code == ErrorCode::kLimitExceeded || error.code == ErrorCode::kInProgress) {
+    writer_->ResetProgress();
+  }
+  progress().error = std::move(error.message);
+  progress().has_failed = true;
+  co_return co_await writer_->CommitProgress();
+}
+
+}  // namespace pinkv
