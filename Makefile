@@ -13,6 +13,7 @@ FIRST_SEED := $(shell echo $$(( $$(date +%s) / 60 * 100000 )))
 SOAK_SEED_COUNT ?= 30000
 SOAK_SCENARIO_RUNS ?= 10
 SOAK_FUZZ_SECONDS ?= 600
+SOAK_HISTORY_SECONDS ?= 600
 
 # Debian's Python packages need Debian's interpreter.
 PYTHON := /usr/bin/python3
@@ -31,8 +32,8 @@ PREVIOUS_RELEASE := 29e7a7d
 PREVIOUS_BUILD ?= build/$(PREVIOUS_RELEASE)/build/release
 
 .PHONY: all configure demo package check test unit-test cluster-test compatibility-test race-test \
-  fuzz known-bug-test soak soak-seeds soak-scenarios soak-mutations soak-fuzz lint lint-sources \
-  upgrade-test format clean
+  fuzz known-bug-test soak soak-history soak-seeds soak-scenarios soak-mutations soak-fuzz lint \
+  lint-sources upgrade-test format clean
 .NOTPARALLEL:
 
 all: configure
@@ -98,12 +99,19 @@ fuzz:
 	ctest --test-dir build/fuzz -R '^Fuzz' --parallel $(JOBS) --output-on-failure --no-tests=error
 
 # Before a release. With --keep-going, a part that fails does not stop the others.
-soak: upgrade-test soak-seeds soak-scenarios soak-mutations soak-fuzz
+soak: upgrade-test soak-history soak-seeds soak-scenarios soak-mutations soak-fuzz
 
 upgrade-test: all $(PREVIOUS_BUILD)/pinkv
 	tools/install-packages test
 	$(PYTHON) -m pytest tests/cluster/faults/test_upgrade.py --build-dir=build/$(PRESET) \
 	  --previous-build-dir=$(PREVIOUS_BUILD) --numprocesses=3 $(PYTEST_FLAGS)
+
+# Needs root.
+soak-history: all
+	tools/install-packages test faults
+	PINKV_BUILD_DIR=build/$(PRESET) PYTHONPATH=tools:tests/known_bugs/support \
+	  unshare --net --mount $(PYTHON) tests/soak/mixed_faults.py build/history-$(FIRST_SEED) \
+	  --seed $(FIRST_SEED) --duration $(SOAK_HISTORY_SECONDS)
 
 soak-seeds: configure
 	cmake --build build/$(PRESET) --target pinkv-simulator

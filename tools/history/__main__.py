@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--random-seed", type=int, default=1)
     record.add_argument("--backup-dir", type=Path, help="take backups into this directory")
     record.add_argument("--restore-seed", help="HOST:PORT of a scratch cluster for the backups")
+    record.add_argument("--archive-url", help="also restore recent times of this running archive")
     record.add_argument("--build-dir", type=Path, default=Build().directory, help="contains pinkv")
     check = commands.add_parser("check", help="check a recorded history")
     check.add_argument("directory", type=Path)
@@ -48,12 +49,17 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.command == "record" and bool(arguments.backup_dir) != bool(arguments.restore_seed):
         parser.error("--backup-dir and --restore-seed require each other")
+    if arguments.command == "record" and arguments.archive_url and not arguments.restore_seed:
+        parser.error("--archive-url requires --restore-seed")
     return arguments
 
 
 def record_history(arguments: argparse.Namespace) -> None:
     backup_target = arguments.backup_dir and BackupTarget(
-        Build(arguments.build_dir), arguments.backup_dir, [arguments.restore_seed]
+        Build(arguments.build_dir),
+        arguments.backup_dir,
+        [arguments.restore_seed],
+        arguments.archive_url,
     )
     recorder = Recorder(
         arguments.seed.split(","),

@@ -1,8 +1,14 @@
-"""Checks a backup as a read of every object, which lasts as long as `pinkv backup`."""
+"""Checks a backup as a read of every object, which lasts as long as `pinkv backup`.
 
+A restore from the archive is a read that lasts from a second before its time to a second after it.
+"""
+
+import json
+import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from harness import Build
@@ -16,6 +22,8 @@ from history.operation import (
 )
 
 _COMMAND_TIMEOUT_SECONDS = 3600
+_ARCHIVE_TOLERANCE_NS = 10**9
+_MAX_ARCHIVE_AGE_SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -25,17 +33,40 @@ class BackupTarget:
     build: Build
     directory: Path
     restore_seeds: Sequence[str]
+    archive_url: str | None = None  # Of the running archive.
 
     def back_up_and_restore(self, seeds: Sequence[str], slots: Sequence[int]) -> Operation:
         """A fault may fail the backup, but not the restore of a complete backup."""
         start_ns = time.monotonic_ns()
         error = self._run_command(seeds, "backup", "--output-dir", self.directory)
         backup = Operation("backup", "", None, error, REFUSED, start_ns, time.monotonic_ns())
-        if error:
-            return backup
-        flags = ("--input-dir", self.directory, "--replace", "--slots", ",".join(map(str, slots)))
-        error = self._run_command(self.restore_seeds, "restore", *flags)
-        return backup._replace(result=error, outcome=FAILED if error else ACKNOWLEDGED)
+        return (
+            backup if error else self._restore_slots(backup, slots, "--input-dir", self.directory)
+        )
+
+    def restore_archive(self, generator: random.Random, slots: Sequence[int]) -> Operation:
+        """Restores a recent time. A fault may leave none, but may fail no restorable one."""
+        output = self.build.run_pinkv("archive", "status", "--json", "--url", self.archive_url)
+        status, now_ns = json.loads(output.stdout), time.monotonic_ns()
+        if status["restorable_until"] is None:
+            return Operation("archive", "", None, "no restorable time", REFUSED, now_ns, now_ns)
+        first, last = (
+            datetime.fromisoformat(status[name]).timestamp()
+            for name in ("restorable_from", "restorable_until")
+        )
+        unix_time = generator.uniform(max(first, last - _MAX_ARCHIVE_AGE_SECONDS), last)
+        text = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")
+        time_ns = now_ns - int((time.time() - unix_time) * 1e9)
+        interval_ns = (time_ns - _ARCHIVE_TOLERANCE_NS, time_ns + _ARCHIVE_TOLERANCE_NS)
+        read = Operation("archive", "", text, None, REFUSED, *interval_ns)
+        return self._restore_slots(read, slots, "--url", self.archive_url, "--time", text)
+
+    def _restore_slots(self, read: Operation, slots: Sequence[int], *flags: object) -> Operation:
+        slot_list = ",".join(map(str, slots))
+        error = self._run_command(
+            self.restore_seeds, "restore", *flags, "--replace", "--slots", slot_list
+        )
+        return read._replace(result=error, outcome=FAILED if error else ACKNOWLEDGED)
 
     def _run_command(self, seeds: Sequence[str], *arguments: object) -> str | None:
         """Returns the error, if the command fails."""

@@ -15,6 +15,7 @@ from history.operation import (
     BACKUP_ADDRESS,
     FAILED,
     MOVES_OBJECT,
+    REFUSED,
     Operation,
     Violation,
     load_operations,
@@ -25,7 +26,7 @@ from history.register_check import check_register
 from history.scan import check_scans
 from history.sequence_check import check_sequence
 from history.ttl import check_ttls
-from history.version_check import check_leaderboard, check_transactions
+from history.version_check import check_leaderboard, check_structures, check_transactions
 
 _MAX_VIOLATIONS_PER_OBJECT = 5
 _MAX_DESCRIPTION_LENGTH = 1500
@@ -71,7 +72,12 @@ def _get_count_name(operation: Operation) -> str:
     source = "replica " if operation.is_replica else ""
     if operation.address == BACKUP_ADDRESS:
         source = "backup "
-    return f"{source}{operation.kind} {operation.outcome}"
+    cause = (
+        " for overload"
+        if operation.outcome == REFUSED and "overloaded" in str(operation.result)
+        else ""
+    )
+    return f"{source}{operation.kind} {operation.outcome}{cause}"
 
 
 def _check_object(
@@ -95,6 +101,7 @@ def _check_object(
         "leaderboard": check_leaderboard,
         "sequence": check_sequence,
         "transaction": check_transactions,
+        "structure": check_structures,
         "expiry": partial(check_expiry, clock_tolerance_ms=clock_tolerance_ms, faults=clock_faults),
         "ttl": partial(check_ttls, clock_tolerance_ms=clock_tolerance_ms, faults=clock_faults),
         "scan": check_scans,

@@ -20,6 +20,7 @@ from history.expiry import ExpiryWorkload
 from history.mover import Mover
 from history.operation import ACKNOWLEDGED, MOVES_OBJECT, HistoryWriter, Operation, load_operations
 from history.scan import ScanWorkload
+from history.structure_workload import StructureWorkload
 from history.ttl import TtlWorkload
 from history.versioned_workloads import LeaderboardWorkload, TransactionWorkload
 from history.workloads import RegisterWorkload, SequenceWorkload, Session, Workload
@@ -34,6 +35,7 @@ _OBJECT_KINDS = (
     ("scan", ScanWorkload, 1, 1),
     ("ttl", TtlWorkload, 2, 1),
 )
+_LEVEL_5_OBJECT_KINDS = (("structure", StructureWorkload, 2, 1),)
 # A client with a short timeout moves on to a new primary. One with a long timeout is still waiting
 # for the old primary when that resumes.
 _CLIENT_TIMEOUTS_SECONDS = (0.25, 0.25, 1.0, 15.0)
@@ -57,6 +59,7 @@ class Recorder:
 
     Each of `move_kinds` gets a process that runs such moves one after another. With
     `backup_target`, another process takes backups and records their content as reads.
+    Without `has_format_level_5`, no object uses the types that need it.
     """
 
     def __init__(
@@ -69,6 +72,7 @@ class Recorder:
         key_prefix: str = "history",
         request_interval_seconds: float = 0.001,
         backup_target: BackupTarget | None = None,
+        has_format_level_5: bool = True,
     ) -> None:
         self.directory = directory
         self._seeds = seeds
@@ -78,9 +82,10 @@ class Recorder:
         self._request_interval_seconds = request_interval_seconds
         self._backup_target = backup_target
         keys = _generate_keys(key_prefix)
+        kinds = (*_OBJECT_KINDS, *(_LEVEL_5_OBJECT_KINDS if has_format_level_5 else ()))
         self._objects = [
             (workload_type, f"{kind}-{index}", list(itertools.islice(keys, key_count)))
-            for kind, workload_type, object_count, key_count in _OBJECT_KINDS
+            for kind, workload_type, object_count, key_count in kinds
             for index in range(object_count)
         ]
         self._context = multiprocessing.get_context("fork")
@@ -199,7 +204,10 @@ class Recorder:
         with self._open_session("backup") as session:
             while not self._is_stopped():
                 slots = [compute_slot(key) for _, _, keys in self._objects for key in keys]
-                backup = target.back_up_and_restore(self._seeds, slots)
+                if target.archive_url and session.generator.random() < 0.5:
+                    backup = target.restore_archive(session.generator, slots)
+                else:
+                    backup = target.back_up_and_restore(self._seeds, slots)
                 session.writer.append_operation(MOVES_OBJECT, backup)
                 if backup.outcome == ACKNOWLEDGED:
                     self._read_restored_backup(target, next(names), backup)

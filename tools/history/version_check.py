@@ -5,12 +5,17 @@ from collections.abc import Iterator, Sequence
 from history.models import KeySpaceModel, SortedSetModel
 from history.operation import ACKNOWLEDGED, REFUSED, Operation, Violation
 from history.real_time import check_real_time_order
+from history.structure_models import StructureModel
 
-Model = SortedSetModel | KeySpaceModel
+Model = SortedSetModel | KeySpaceModel | StructureModel
 
 
 def check_leaderboard(operations: Sequence[Operation]) -> Iterator[Violation]:
     return _check_versions(operations, SortedSetModel())
+
+
+def check_structures(operations: Sequence[Operation]) -> Iterator[Violation]:
+    return _check_versions(operations, StructureModel())
 
 
 def check_transactions(operations: Sequence[Operation]) -> Iterator[Violation]:

@@ -25,6 +25,12 @@ return replies
 """
 
 
+def make_tagged_request(hash_tag: str, command: Command) -> Command:
+    """Expands `command`, and puts `hash_tag` before each argument that starts with a colon."""
+    arguments = map(str, expand_command(command))
+    return [hash_tag + text if text.startswith(":") else text for text in arguments]
+
+
 class VersionedWorkload(Workload):
     """A write also copies its version to a receipt key.
 
@@ -231,8 +237,7 @@ class TransactionWorkload(VersionedWorkload):
         return self._generator.choices(commands, weights)[0]
 
     def _make_request(self, command: Command) -> Command:
-        arguments = map(str, expand_command(command))
-        return [self._key + text if text.startswith(":") else text for text in arguments]
+        return make_tagged_request(self._key, command)
 
     def _summarize_replies(self, commands: Sequence[Command], response: Response) -> Response:
         if response.outcome != ACKNOWLEDGED:

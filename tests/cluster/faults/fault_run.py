@@ -37,7 +37,7 @@ def wait_until_settled(cluster):
 
 @contextmanager
 def run_checked_load(
-    cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=(), backup_target=None, has_faults=True
+    cluster, seed=1, move_kinds=MOVE_KINDS, load_flags=(), has_faults=True, **recorder_options
 ):
     """The body must end its faults. The cluster must then recover with no violation."""
     # By default pinkv-bench itself disconnects a slow former primary, with unknown outcomes.
@@ -46,7 +46,7 @@ def run_checked_load(
     load.wait_for_measurement()
     directory = cluster.directory / "history"
     recorder = Recorder(
-        cluster.get_seeds(), directory, seed, move_kinds=move_kinds, backup_target=backup_target
+        cluster.get_seeds(), directory, seed, move_kinds=move_kinds, **recorder_options
     )
     with closing(recorder):
         recorder.start_recording()

@@ -24,7 +24,7 @@ from history.operation import (
 from history.ownership_check import check_ownership
 from history.register_check import check_register
 from history.sequence_check import check_sequence
-from history.version_check import check_leaderboard, check_transactions
+from history.version_check import check_leaderboard, check_structures, check_transactions
 
 
 def make_write(start, argument, result=None, outcome=ACKNOWLEDGED, end=None, key="a"):
@@ -198,6 +198,38 @@ MOVE_WRITE = make_write(2, ["r1", MOVE_MEMBER, 1], [2, 1], end=9)
 def test_transaction_rules(expected_rules, operations):
     first_write = make_write(0, ["r1", EDITS, None], [1, 4, 6, 2])
     assert get_rules(check_transactions([first_write, *operations])) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("writes", "replies", "read", "valid_reply", "invalid_reply"),
+    [
+        ([["RPUSH", ":list0", "a", "b"]], [2], ["LRANGE", ":list0", 0, -1], ["a", "b"], ["b", "a"]),
+        (
+            [
+                ["XADD", ":stream0", "1-*", "f", "v"],
+                ["XREADGROUP", "GROUP", "g", "c", "COUNT", 4, "STREAMS", ":stream0", ">"],
+            ],
+            ["1-0", [["1-0", ["f", "v"]]]],
+            ["XPENDING", ":stream0", "g"],
+            [1, "1-0", "1-0", [["c", "1"]]],
+            [0, None, None, None],
+        ),
+        ([["SETBIT", ":bitmap0", 9, 1]], [0], ["GET", ":bitmap0"], "\0@", "\0\0"),
+        ([["PFADD", ":sketch0", "a", "b", "a"]], [1], ["PFCOUNT", ":sketch0"], 2, 1),
+        (
+            [["HSET", ":deadlines0", "f", "v"], ["HPEXPIREAT", ":deadlines0", 9, "FIELDS", 1, "f"]],
+            [1, [1]],
+            ["HPEXPIRETIME", ":deadlines0", "FIELDS", 1, "f"],
+            [9],
+            [-1],
+        ),
+    ],
+)
+def test_structure_rules(writes, replies, read, valid_reply, invalid_reply):
+    write = make_write(0, ["r1", writes], [1, *replies])
+    for reply, expected_rules in ((valid_reply, ""), (invalid_reply, "structure-content")):
+        operations = [write, make_read(2, ["1", reply], [read])]
+        assert get_rules(check_structures(operations)) == expected_rules
 
 
 DEADLINE = 1000

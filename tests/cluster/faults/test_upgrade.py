@@ -83,7 +83,7 @@ def test_rolling_upgrade_keeps_serving_electing_and_repairing(
     previous_cluster, previous_build, build
 ):
     cluster = previous_cluster
-    with run_checked_load(cluster, move_kinds=["migrate"]) as run:
+    with run_checked_load(cluster, move_kinds=["migrate"], has_format_level_5=False) as run:
         restart_node(cluster, "n1", build)
         crash_primary(run, "n1", build)
         crash_primary(run, "n2", previous_build)
@@ -109,7 +109,9 @@ def test_rolling_upgrade_keeps_serving_electing_and_repairing(
 
 def test_node_can_go_back_until_the_level_is_raised(previous_cluster, previous_build, build):
     cluster = previous_cluster
-    with run_checked_load(cluster, move_kinds=["migrate", "failover"], has_faults=False) as run:
+    with run_checked_load(
+        cluster, move_kinds=["migrate", "failover"], has_faults=False, has_format_level_5=False
+    ) as run:
         for node_build in (build, previous_build):
             for name in ("n1", "n2"):
                 restart_node(cluster, name, node_build)
