@@ -19,14 +19,16 @@ Task<Result<std::string>> ExchangeProbe(NodeLoop& loop, Endpoint endpoint,
                                         std::vector<std::string> path) {
   CO_ASSIGN_OR_RETURN(const auto socket, co_await ConnectForAdministration(
                                              loop.runtime, endpoint, loop.GetNodeCredentials()));
+  // A port at its connection limit serves a node only if this command comes first.
+  std::vector<std::string_view> command = {"PINKV", "PROBE"};
+  command.insert(command.end(), path.begin(), path.end());
+  CO_ASSIGN_OR_RETURN(std::string reply, co_await CallCommand(*socket, std::move(command)));
   // Version 0.4 denies other nodes this command.
   if (loop.cluster.view()->IsFormatLevel5Enabled()) {
     const std::string padding(kEchoBytes, '.');
     CO_RETURN_IF_ERROR(co_await CallCommand(*socket, {"PING", padding}));
   }
-  std::vector<std::string_view> command = {"PINKV", "PROBE"};
-  command.insert(command.end(), path.begin(), path.end());
-  co_return co_await CallCommand(*socket, std::move(command));
+  co_return reply;
 }
 
 Task<Status> ConnectToPeerPort(Runtime& runtime, Endpoint endpoint) {

@@ -32,6 +32,7 @@ TEST_F(ConnectionLimitTest, FullSeedPortAnswersProbesAndReportsRefusals) {
   simulation_.RunFor(15s);
   EXPECT_FALSE(IsMarkedAsDown("n1"));
   EXPECT_THAT(Connect(seed).Call("PINKV STATUS"), HasSubstr(R"("healthy":true)"));
+  EXPECT_THAT(Connect({"n2", 7000}).Call("PINKV PROBE n2 n1"), testing::StartsWith("["));
 
   EXPECT_THAT(Connect(seed).CallPipeline({2, "PING"}),
               ElementsAre("ERR max number of clients reached", kClosed));
