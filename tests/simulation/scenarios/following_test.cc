@@ -330,6 +330,7 @@ TEST(FollowingScenario, EachTransactionCommitsOnceThroughFaultsAndMigrations) {
     }
     scenario.faults().HealPermanently();
     const uint64_t count = importer.Stop();
+    scenario.RunFor(1s);  // The cluster is still healthy when a shutdown has just begun.
     scenario.WaitUntilSettled();
     ASSERT_GT(count, 1000);
     for (uint64_t group = 0; group < CountingImporter::kGroupCount; ++group) {

@@ -61,7 +61,9 @@ TEST_F(RequestOrderTest, WritesThatTheSuccessorDiscardedAreRedirected) {
 }
 
 // After the clock check of the first request, only a result that has used the time needs a round.
+// A fragment that is read after WAIT would need a round in any case.
 TEST_F(RequestOrderTest, UnconfirmedReadIsRefusedWithTheLaterReadsOfItsSlot) {
+  simulation_.network().options().fragmentation_probability = 0;
   TestClient client = Connect(primary_);
   ASSERT_THAT(client.CallPipeline({"SET b other EX 600", "SET c 1"}), Each("OK"));
   client.socket().Send(
