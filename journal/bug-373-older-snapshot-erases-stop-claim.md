@@ -33,10 +33,28 @@ before its last stop, so it claims no stop or an earlier one, and commits W. It 
 snapshot of the last stop, with etcd, and is trusted. The simulator showed the loss. A node now waits for
 etcd if the newest records of most nodes have a stop id that its disk lacks.
 
-**Limit.** That guard needs one of those nodes to have seen the stop. If etcd fails between the swap and
-their watches, the second path remains, and the guarantees say so. A claim at every start without etcd would
-close it, but the witness must then order that start against the stops, and an old disk knows neither their
-ids nor their peers. It was not built.
+**A third path.** That guard needs one of those nodes to have seen the stop. If etcd failed between the
+swap and their watches, the earlier disk started, and the simulator showed that the later one was trusted.
 
-**Tests.** `StartFromAnEarlierStopLeavesTheLastStopClaimed` and `DiskFromBeforeTheRecordedStopWaitsForEtcd`
-in `OutageScenario`.
+A claim now names no stop. Every copy that starts without etcd sends one to each member whose promise it
+needs, and those are the members that could vouch for its disk. The receiver must then tell whether a
+stop came before or after that start:
+
+| Option | Verdict |
+| --- | --- |
+| The next proof consumes the claim | Safe, but one start without etcd would spoil a stop that is years later |
+| The disk lists its own starts, and a proof needs all claims on that list | The claims of an abandoned snapshot would block every later proof |
+| A registered process erases the earlier claims | Its request may arrive after it has died, and erase a later claim |
+| **The receiver reads the node's record from etcd after the claim** | Chosen. A stop that replaced this revision or a later one followed the claim. Until then the claim covers every stop. |
+
+A proof is now only a query, and writes nothing. A start without etcd needs room for a small file on the
+other members' disks.
+
+**What remains.** The claims are not replicated, so a second old disk defeats them, and the assumption of
+one such disk lasts until the node has reached etcd again. A stop names its peers by its node's view. If
+that view was outdated, and such a peer had lost its role and regains it while the node runs from an earlier
+disk that no other node can tell from the last one, that peer has no claim. This is only reasoned.
+
+**Tests.** `StartFromAnEarlierStopLeavesTheLastStopClaimed`, `DiskFromBeforeTheRecordedStopWaitsForEtcd`,
+`StartFromAnEarlierDiskClaimsAStopThatOnlyEtcdHas` and `ClaimOfAStartWithoutEtcdCoversNoLaterStop` in
+`OutageScenario`.

@@ -35,3 +35,8 @@ an election or a membership change is a compare-and-swap, which a stale read onl
 | Conditions, and the deletion of a key that never exists | Chosen. It passes through etcd's log and creates no revision. It costs one etcd commit when a copy starts. |
 
 In `RestartedCopyDoesNotAdoptAnEpochFromAStaleRead`, the copy adopted epoch 1 before the change, although epoch 2 was reserved.
+
+## Except before an epoch record
+
+Without etcd, an epoch that is on one disk could be forgotten and return. So the voters of a failover
+[store it](bug-369-lost-winner-returns-with-a-later-epoch.md#a-disk-that-is-restored-twice) after the seal.

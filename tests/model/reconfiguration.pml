@@ -7,6 +7,7 @@
  *     and, unless etcd was rolled back, no later epoch is active (P2).
  *   - A candidate finds evidence of an etcd rollback only after one.
  *   - Unless etcd was rolled back, no two logs have one epoch from different elections.
+ *   - With LATER_SNAPSHOTS, a log that a rollback has erased could truncate no later commit.
  *
  * Abstractions:
  *   - Elections are numbered in real time, which stands for their random ids. Their epochs are the
@@ -57,6 +58,9 @@
 #endif
 #ifndef ETCD_OUTAGES
 #define ETCD_OUTAGES 0  /* 1 adds unreserved elections, and promises restored from other copies. */
+#endif
+#ifndef LATER_SNAPSHOTS
+#define LATER_SNAPSHOTS 0  /* 1 adds the stored votes, and the check of an erased log. */
 #endif
 #if ETCD_OUTAGES
 #define LOGS_MEMBERSHIP 1
@@ -120,6 +124,7 @@ typedef Copy {
   short truncated_log;  /* The last abandoned branch, which a rollback can restore. */
   short trust_log;      /* The primary's log when its stream opened. */
   unsigned promise : 4;
+  unsigned stored_vote : 4;
   bit has_caught_up_since_restart;
 
   /* Until it has restored its promise. It uses `base`, `replies` and `pending_entries` for that. */
@@ -134,6 +139,7 @@ typedef Copy {
   /* As a candidate. */
   unsigned replies : 4;
   unsigned trusted_replies : 4;
+  unsigned stored_votes : 4;
   short highest_log;
   short pending_entries;  /* Reported records that etcd may have held and lost. */
 
@@ -171,6 +177,7 @@ byte unreserved_elections;
 
 int committed_log = 1;
 short closed_log;
+short erased_log;  /* The log before a rollback, which a second one may bring back. */
 byte wiped_copies;
 byte damaged_copies;  /* Rolled back and not caught up, or wiped and not removed. */
 byte writes = WRITES, restarts = RESTARTS, disk_faults = DISK_FAULTS;
@@ -234,6 +241,22 @@ hidden Record no_record;
 #endif
 #define IS_SEAL_COMPLETE (self.lacks_reservation -> IS_SEALED_WITHOUT_ETCD : \
     IS_SEALED(self.base.members) && HAS_LEARNER_SEALED_PRIMARY)
+/* NeedsStoredVotes and AreStoredVotesSufficient. */
+#if !LATER_SNAPSHOTS || defined(WEAKEN_STORE_NO_VOTE)
+#define LACKS_STORED_VOTES false
+#else
+#define LACKS_STORED_VOTES \
+    ((COUNT_COPIES(self.stored_votes & ALL_ROLES(self.base.members)) < 2 || \
+      COUNT_COPIES(self.base.members.voters & ~self.stored_votes & ~wiped_copies) > 1) && \
+     (self.lacks_reservation || epochs[self.election] != self.base.epoch + 1 || \
+      (self.replies & self.base.members.primary) == 0))
+#endif
+#ifdef WEAKEN_STORE_WITHOUT_PROMISE
+#define MAY_STORE_VOTE(index) true
+#else
+#define MAY_STORE_VOTE(index) \
+    (HAS(self.replies, index) && copies[index].promise == epochs[self.election])
+#endif
 /* A copy votes once in an epoch. Only a candidate can take back its vote, which is for itself. */
 #if ETCD_OUTAGES && !defined(WEAKEN_VOTE_TWICE)
 #define MAY_VOTE(index) (copies[index].promise < epochs[self.election] || \
@@ -363,7 +386,8 @@ inline assign_record(target, source) {
 }
 
 inline clear_replies(copy) {
-  copy.replies = 0; copy.trusted_replies = 0; copy.highest_log = 0; copy.pending_entries = 0
+  copy.replies = 0; copy.trusted_replies = 0; copy.highest_log = 0; copy.pending_entries = 0;
+  copy.stored_votes = 0
 }
 
 inline end_election(copy) {
@@ -515,6 +539,8 @@ inline find_unsealed_entries() {
 inline commit_log(entry) {
   entries = self.log & (2 * entry - 1);
   assert(IS_PREFIX(committed_log, entries) || IS_PREFIX(entries, committed_log));
+  assert(IS_PREFIX(entries, erased_log) || LAST_EPOCH(erased_log) < LAST_EPOCH(entries) ||
+         LAST_ELECTION(erased_log) == LAST_ELECTION(entries));
   committed_log = committed_log | entries
 }
 
@@ -591,6 +617,7 @@ inline load_past_record(index) {
 
 inline ask_for_promise(index) {
   self.promise = MAX(self.promise, copies[index].promise);
+  self.promise = MAX(self.promise, copies[index].stored_vote);
 #ifndef WEAKEN_REPORT_NO_CANDIDACY
   /* In a handover, the candidate seals itself after the primary. */
   self.promise = MAX(self.promise, epochs[copies[index].election]);
@@ -745,6 +772,7 @@ inline restart_copy() {
 
 inline damage_disk() {
   disk_faults--;
+  self.stored_vote = 0;
   damaged_copies = damaged_copies | BIT(_pid);
   restart_copy();
   for (cursor : 0 .. COPIES - 1) {
@@ -763,6 +791,10 @@ inline damage_disk() {
               ask_for_promise(index) } \
   :: d_step { IS_PARTICIPATING(index) && IS_CANDIDATE && MAY_VOTE(index) && \
               HAS(SEALED_MEMBERS & ~self.replies, index) -> seal_voter(index) } \
+  :: d_step { IS_PARTICIPATING(index) && IS_CANDIDATE && LACKS_STORED_VOTES && IS_SEAL_COMPLETE && \
+              !HAS(self.stored_votes, index) && MAY_STORE_VOTE(index) -> \
+              self.stored_votes = self.stored_votes | BIT(index); \
+              copies[index].stored_vote = MAX(copies[index].stored_vote, epochs[self.election]) } \
   :: d_step { IS_PARTICIPATING(index) && index != _pid && self.is_primary && \
               FOLLOWS(copies[index]) && MAY_STREAM_TO(index) && \
               (epochs[copies[index].election] != self.promise || IS_RIVAL(copies[index])) -> \
@@ -858,7 +890,7 @@ active [COPIES] proctype run_copy() {
 
   /* Recover the highest log entry by entry, then append the epoch record. It has the members that
      the activation will have if every sealed voter stores it. */
-  :: d_step { IS_CANDIDATE && HAS(self.replies, _pid) && IS_SEAL_COMPLETE ->
+  :: d_step { IS_CANDIDATE && HAS(self.replies, _pid) && IS_SEAL_COMPLETE && !LACKS_STORED_VOTES ->
 #ifdef WEAKEN_SKIP_RECOVERY
       self.highest_log = self.log;
 #endif
@@ -988,6 +1020,7 @@ active [COPIES] proctype run_copy() {
       :: self.truncated_log != 0 -> self.durable_log = self.truncated_log
       :: true
       fi;
+      erased_log = (LATER_SNAPSHOTS -> self.durable_log : 0);
       select (choice : 0 .. ELECTION_ENTRIES * election_count);
       self.durable_log = self.durable_log & (BIT(choice) - 1);
       d_step { choice = 0; damage_disk() }

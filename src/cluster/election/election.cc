@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "base/logging.h"
 #include "cluster/election/activation.h"
@@ -102,13 +105,14 @@ class Election {
     machine_.HandleReservationResult(std::move(reserved));
   }
 
+  Task<Result<SealReply>> SealMember(Member member, SealRequest request) {
+    if (member.copy == context_.self.copy) co_return co_await role_manager_.Seal(request);
+    co_return co_await CallMember<SealReply>(member, request);
+  }
+
   Task<> Perform(Machine::SendSeal action) {
-    if (action.member.copy == context_.self.copy) {
-      machine_.HandleSealResult(action.member.copy, co_await role_manager_.Seal(action.request));
-    } else {
-      machine_.HandleSealResult(action.member.copy,
-                                co_await CallMember<SealReply>(action.member, action.request));
-    }
+    machine_.HandleSealResult(action.member.copy,
+                              co_await SealMember(action.member, action.request));
   }
 
   Task<> Perform(Machine::BeginCandidacy /*action*/) {
@@ -126,8 +130,48 @@ class Election {
     machine_.HandleCandidacyResult({});
   }
 
+  // This second seal is separate, because the first may need a member whose disk hangs.
+  Task<Status> StoreVotes(SealRequest request) {
+    request.stores_vote = true;
+    std::set<CopyId> stored_copies;
+    std::vector<std::string> errors;
+    const auto store_vote = [&](Member member) -> Task<> {
+      const auto reply =
+          co_await WithTimeout(context_.runtime, kPeerTimeout, SealMember(member, request));
+      if (reply) {
+        stored_copies.insert(member.copy);
+      } else {
+        errors.push_back(fmt::format("the request to {} failed: {}", member.node, reply.error()));
+      }
+      has_result_.NotifyAll();
+    };
+    const SealedMembers sealed = machine_.GetSealedMembers();
+    TaskScope scope(context_.runtime);
+    size_t request_count = 0;
+    for (const Member& member : base_.record.members) {
+      if (!HasRole(GetConfiguration(base_.record), member.copy) && !sealed.contains(member.copy)) {
+        continue;
+      }
+      scope.Spawn(store_vote(member));
+      ++request_count;
+    }
+    while (!AreStoredVotesSufficient(base_.record, stored_copies)) {
+      if (stored_copies.size() + errors.size() == request_count) {
+        co_return MakeError(ErrorCode::kUnavailable, "too few members have stored their votes: {}",
+                            fmt::join(errors, "; "));
+      }
+      co_await has_result_.Wait();
+    }
+    co_return {};
+  }
+
   Task<Status> Perform(Machine::RecoverLog action) {
     context_.runtime.ReachProbe("failover.sealed");
+    const SealRequest& request = machine_.seal_request();
+    if (NeedsStoredVotes(base_.record, request.epoch, !request.unreserved_base_epoch,
+                         machine_.GetSealedMembers())) {
+      CO_RETURN_IF_ERROR(co_await StoreVotes(request));
+    }
     const Store& store = context_.store;
     if (logs_membership_ &&
         FindCommonPrefix(store.log().history(), action.log.history) < store.log().end().address) {
@@ -135,8 +179,8 @@ class Election {
           co_await metadata_.ConfirmReservation(machine_.reserved_record().reservations.back()));
     }
     if (action.log.end != store.log().end()) {
-      CO_RETURN_IF_ERROR(co_await FetchLog(context_, machine_.seal_request().epoch,
-                                           action.source.GetPeerAddress(), action.log));
+      CO_RETURN_IF_ERROR(
+          co_await FetchLog(context_, request.epoch, action.source.GetPeerAddress(), action.log));
     }
     if (const auto& failure = store.failure()) co_return std::unexpected(*failure);
     co_return {};

@@ -12,6 +12,18 @@ namespace pinkv {
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 2 * kHeartbeatInterval;
 
+namespace {
+
+// A copy that starts without etcd needs the reply of every member that could vouch for its disk.
+Task<Result<PromiseReply>> RequestPromise(CopyContext& context, Member member) {
+  CO_RETURN_IF_ERROR(co_await context.claim_last_stop(member.node));
+  co_return co_await context.peers.Call<PromiseReply>(
+      member.GetPeerAddress(), PeerService::kMembership, MembershipRequest(PromiseRequest{}),
+      kPeerTimeout);
+}
+
+}  // namespace
+
 PromiseSurvey::PromiseSurvey(RoleManager& role_manager)
     : role_manager_(role_manager),
       context_(role_manager.context()),
@@ -71,9 +83,7 @@ Task<> PromiseSurvey::AskMember(Member member) {
       member = *listed;
     }
     const MonotonicTime next_attempt = context_.runtime.Now() + delay;
-    auto reply = co_await context_.peers.Call<PromiseReply>(
-        member.GetPeerAddress(), PeerService::kMembership, MembershipRequest(PromiseRequest{}),
-        kPeerTimeout);
+    Result<PromiseReply> reply = co_await RequestPromise(context_, member);
     if (reply) {
       replies_.emplace(member.copy, std::move(*reply));
       request_errors_.erase(member.node);

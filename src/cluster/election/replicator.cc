@@ -63,14 +63,16 @@ Task<> MarkAsOutdated(RoleManager& role_manager, std::optional<MonotonicTime>& o
 }  // namespace
 
 Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context) {
-  co_return std::unique_ptr<Replicator>(new Replicator(context));
+  auto role_manager = std::make_unique<RoleManager>(context);
+  CO_RETURN_IF_ERROR(co_await role_manager->stored_vote().Load());
+  co_return std::unique_ptr<Replicator>(new Replicator(std::move(role_manager)));
 }
 
-Replicator::Replicator(CopyContext& context)
-    : context_(context),
-      role_manager_(std::make_unique<RoleManager>(context)),
+Replicator::Replicator(std::unique_ptr<RoleManager> role_manager)
+    : context_(role_manager->context()),
+      role_manager_(std::move(role_manager)),
       registration_status_(MakeError(ErrorCode::kUnavailable, "waiting for etcd")),
-      scope_(context.runtime) {
+      scope_(context_.runtime) {
   scope_.Spawn(WatchClusterView());
   scope_.Spawn(MaintainRegistration());
   scope_.Spawn(RestorePromise());

@@ -104,7 +104,7 @@ class Replicator {
   bool IsReplicaMemoryFull(CopyId copy) const;
 
  private:
-  explicit Replicator(CopyContext& context);
+  explicit Replicator(std::unique_ptr<RoleManager> role_manager);
 
   Task<> MaintainRegistration();
   Task<> RestorePromise();

@@ -12,6 +12,7 @@ RoleManager::RoleManager(CopyContext& context)
     : context_(context),
       metadata_(context),
       barriers_(context.runtime, context.store),
+      stored_vote_(context),
       role_changed_(context.runtime),
       primary_scope_(context.runtime),
       election_scope_(context.runtime) {}
@@ -104,6 +105,7 @@ Task<Result<SealReply>> RoleManager::Seal(SealRequest request) {
   RecordVote(epoch, request.election_id);
   if (epoch != candidacy_.epoch) candidate_deadline_ = context_.runtime.Now() + kSuspicionTimeout;
   context_.runtime.ReachProbe("failover.promised");
+  if (request.stores_vote) CO_RETURN_IF_ERROR(co_await stored_vote_.Store(epoch));
   co_await context_.store.WaitForLogMutations();
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
   CO_ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
@@ -114,9 +116,10 @@ Task<Result<SealReply>> RoleManager::Seal(SealRequest request) {
 // A candidate for a handover seals itself only after the primary.
 Result<PromiseReply> RoleManager::DescribePromise() const {
   ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
-  return PromiseReply{std::max({promised_epoch_, candidacy_.epoch, context_.store.log().end().epoch,
-                                GetFenceEpoch(metadata_.record())}),
-                      std::move(membership)};
+  return PromiseReply{
+      std::max({promised_epoch_, candidacy_.epoch, stored_vote_.epoch(),
+                context_.store.log().end().epoch, GetFenceEpoch(metadata_.record())}),
+      std::move(membership)};
 }
 
 Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {

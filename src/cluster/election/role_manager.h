@@ -4,13 +4,14 @@
 //   - The primary and the replica, if any, belong to the promised epoch, and at most one exists.
 //   - Raising the promise ends every activity of a lower epoch before the call returns.
 //
-// The promise is not stored: a starting copy restores it from the other members and from etcd. See
-// promise_survey.h and journal/volatile-promise.md.
+// A promise is not stored when it is made: a starting copy restores it from the other members and
+// from etcd. See promise_survey.h, stored_vote.h and journal/volatile-promise.md.
 #pragma once
 
 #include <memory>
 
 #include "cluster/election/membership_manager.h"
+#include "cluster/election/stored_vote.h"
 #include "cluster/replication/primary.h"
 #include "cluster/replication/replica.h"
 
@@ -24,6 +25,7 @@ class RoleManager {
   ShardMetadata& metadata() { return metadata_; }
   const ShardMetadata& metadata() const { return metadata_; }
   ReplyBarriers& barriers() { return barriers_; }
+  StoredVote& stored_vote() { return stored_vote_; }
   Notifier& role_changed() { return role_changed_; }
   const Epoch& promised_epoch() const { return promised_epoch_; }
   // False from a restart until the copy holds everything that it may have acknowledged before.
@@ -89,6 +91,7 @@ class RoleManager {
   CopyContext& context_;
   ShardMetadata metadata_;
   ReplyBarriers barriers_;
+  StoredVote stored_vote_;
   Notifier role_changed_;
   Epoch promised_epoch_;
   std::optional<uint64_t> promised_election_id_;  // Unset for a promise that it has only adopted.

@@ -25,6 +25,8 @@ struct CopyContext {
   std::string directory;  // Holds the copy's state files.
   // Whether most nodes answer, and know of no recovery that ends that epoch of the shard.
   std::function<Task<bool>(ShardRecord, Epoch)> ask_most_nodes;
+  // Succeeds once etcd or the named node knows that this process runs. See stop_record.h.
+  std::function<Task<Status>(std::string)> claim_last_stop;
   // The members, perhaps including this one, whose clocks other machines contradict.
   std::set<CopyId> wrong_clocks;
   uint64_t sync_group_bytes = 0;  // See NodeOptions.

@@ -112,6 +112,8 @@ struct SealRequest {
   std::optional<uint64_t> election_id{};
   // The active epoch as an unreserved candidate knows it. A later recovery fences that candidate.
   std::optional<Epoch> unreserved_base_epoch{};
+  // True or unset. The member replies once `epoch` is durable. See election/stored_vote.h.
+  std::optional<bool> stores_vote{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<1>(output, *this); }
 };

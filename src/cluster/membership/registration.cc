@@ -39,7 +39,7 @@ Task<Result<Registration>> RegisterCopy(CopyContext& context, ShardMetadata& met
       std::cmp_less(std::ranges::count_if(record.members, &Member::is_voter),
                     metadata.placement().nodes.size());
   const bool is_needed = listed_count > 0 || IsPlaced(metadata.placement(), self.node) ||
-                         IsCurrentVoterOn(record, self.node) || may_restore_redundancy;
+                         HasCurrentRoleOn(record, self.node) || may_restore_redundancy;
   if (!is_needed || FindUnopenedMember(record, self.node) != nullptr) {
     co_return Registration::kRemoved;
   }

@@ -41,6 +41,12 @@ bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node) {
   });
 }
 
+bool HasCurrentRoleOn(const ShardRecord& record, std::string_view node) {
+  const Member* witness = record.FindMember(record.witness);
+  return IsCurrentVoterOn(record, node) ||
+         (witness != nullptr && witness->node == node && !IsSuperseded(record, *witness));
+}
+
 const Member* FindUnopenedMember(const ShardRecord& record, std::string_view node) {
   const auto member = std::ranges::find_if(record.members, [&](const Member& candidate) {
     return candidate.node == node && candidate.client_port == 0;

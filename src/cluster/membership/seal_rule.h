@@ -14,9 +14,11 @@ using SealedMembers = std::map<CopyId, bool>;
 // True if a later incarnation has registered on the member's node, so its disk is gone.
 bool IsSuperseded(const ShardRecord& record, const Member& member);
 
-// True if the newest incarnation on `node` is a voter. If the node has lost that copy, it must
-// register a new one even outside the placement: the seal rule may be waiting for the old one.
+// True if the newest incarnation on `node` is a voter.
 bool IsCurrentVoterOn(const ShardRecord& record, std::string_view node);
+// True if it is a voter or the witness. If the node has lost that copy, it must register a new one
+// even outside the placement: the seal rule or a quorum may be waiting for the old one.
+bool HasCurrentRoleOn(const ShardRecord& record, std::string_view node);
 
 // The member on `node` that recover-shard has named and that has not registered yet, or null. Its
 // node takes the copy from its retained ones, or salvages it from them.

@@ -31,6 +31,17 @@ Status CheckNoLaterRecord(const ShardRecord& record, const LoggedMembership& mem
                    record.epoch);
 }
 
+bool IsGone(const ShardRecord& record, const Member& member) {
+  return record.FindMember(member.copy) != nullptr && IsSuperseded(record, member);
+}
+
+// The voters and the witness of `configuration` that are not gone in `record`.
+size_t CountCurrentRoles(const ShardRecord& record, const ShardRecord& configuration) {
+  return std::ranges::count_if(configuration.members, [&](const Member& member) {
+    return (member.is_voter || member.copy == configuration.witness) && !IsGone(record, member);
+  });
+}
+
 // The members of `configuration` whose replies `self` still needs. `record` tells which are gone.
 Status CheckRequiredReplies(const ShardRecord& record, const ShardRecord& configuration,
                             bool is_record_confirmed, const Member& self,
@@ -45,12 +56,16 @@ Status CheckRequiredReplies(const ShardRecord& record, const ShardRecord& config
     if (replied_copies.contains(configuration.primary)) return {};
     return CheckQuorum(configuration, replied_copies);
   }
+  if (!is_record_confirmed && !AllowsUnreservedElections(configuration) &&
+      CountCurrentRoles(record, configuration) < kCopiesPerShard) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "only etcd knows every election of a shard with two members");
+  }
   std::vector<std::string_view> nodes;
   for (const Member& member : configuration.members) {
     const bool is_required =
         member.is_voter || (!is_record_confirmed && member.copy == configuration.witness);
-    const bool is_gone = record.FindMember(member.copy) != nullptr && IsSuperseded(record, member);
-    if (is_required && !is_gone && !replied_copies.contains(member.copy)) {
+    if (is_required && !IsGone(record, member) && !replied_copies.contains(member.copy)) {
       nodes.push_back(member.node);
     }
   }
@@ -94,6 +109,23 @@ Status CheckUnreservedSealRule(const ShardRecord& record, const SealedMembers& s
   return MakeError(ErrorCode::kUnavailable,
                    "the copies on {} are silent, or have not caught up since their last restart",
                    fmt::join(nodes, " and "));
+}
+
+bool NeedsStoredVotes(const ShardRecord& record, Epoch epoch, bool is_reserved,
+                      const SealedMembers& sealed) {
+  return HasLoggedMembership(record) &&
+         !(is_reserved && epoch.value == record.epoch.value + 1 && sealed.contains(record.primary));
+}
+
+// If a quorum has fewer than two members with a role, a restarted one reads etcd.
+bool AreStoredVotesSufficient(const ShardRecord& record, const std::set<CopyId>& copies) {
+  const VoterConfiguration configuration = GetConfiguration(record);
+  const auto has_role = [&](CopyId copy) { return HasRole(configuration, copy); };
+  const auto may_forget = [&](const Member& member) {
+    return member.is_voter && !copies.contains(member.copy) && !IsSuperseded(record, member);
+  };
+  return std::ranges::count_if(record.members, may_forget) <= 1 &&
+         (std::ranges::count_if(copies, has_role) >= 2 || CheckQuorum(record, copies));
 }
 
 bool HoldsReservation(const ShardRecord& record, Epoch epoch, CopyId candidate) {

@@ -18,7 +18,7 @@ namespace pinkv {
 
 // What a copy tells a candidate, or a member that has restarted.
 struct PromiseReply {
-  Epoch promise;  // The highest epoch that it has promised, stood for or logged.
+  Epoch promise;  // The highest epoch that it has promised, stood for, stored or logged.
   std::optional<LoggedMembership> membership;  // The newest in its log.
 };
 
@@ -28,6 +28,13 @@ Status CheckVotersAreCurrent(const ShardRecord& record, const LoggedMembership& 
 // Succeeds if an election under `record` needs no reservation: all voters but one are among the
 // trusted members of `sealed`, so it has every commit and every logged change.
 Status CheckUnreservedSealRule(const ShardRecord& record, const SealedMembers& sealed);
+
+// Whether the winner of `epoch` must have its votes stored before it logs that epoch. Otherwise no
+// earlier epoch can commit again, and the next election reserves, even if all of `sealed` restart.
+bool NeedsStoredVotes(const ShardRecord& record, Epoch epoch, bool is_reserved,
+                      const SealedMembers& sealed);
+// Whether the stored votes of `copies` stop every earlier epoch, despite one rolled-back disk.
+bool AreStoredVotesSufficient(const ShardRecord& record, const std::set<CopyId>& copies);
 
 bool HoldsReservation(const ShardRecord& record, Epoch epoch, CopyId candidate);
 

@@ -187,18 +187,32 @@ Reply HandleRecords(AdminContext& context, Parameters parameters) {
 }
 
 // The caller names the receiver, because another node may have taken over its address.
-Reply HandleClaimStop(AdminContext& context, Parameters parameters) {
+Result<StopClaim> ParseStopClaim(const AdminContext& context, Parameters parameters) {
   if (parameters[0] != context.loop.node.info.name) {
-    co_return MakeError(ErrorCode::kNotFound, "this is node {:?}, not {:?}",
-                        context.loop.node.info.name, parameters[0]);
+    return MakeError(ErrorCode::kNotFound, "this is node {:?}, not {:?}",
+                     context.loop.node.info.name, parameters[0]);
   }
   StopClaim claim{.node = parameters[1]};
-  CO_ASSIGN_OR_RETURN(claim.stop_id, ParseNumber("STOP_ID", parameters[2]));
-  CO_ASSIGN_OR_RETURN(claim.start_id, ParseNumber("START_ID", parameters[3]));
+  ASSIGN_OR_RETURN(claim.start_id, ParseNumber("START_ID", parameters[2]));
+  return claim;
+}
+
+Reply HandleClaimStop(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(const StopClaim claim, ParseStopClaim(context, parameters));
   const auto add_claim = [claim](NodeLoop& loop) { return loop.stop_claims->AddClaim(claim); };
-  CO_ASSIGN_OR_RETURN(const bool is_first,
-                      co_await context.loop.CallOnLoop<Result<bool>>(kControlLoopIndex, add_claim));
-  co_return FormatJson(is_first);
+  CO_RETURN_IF_ERROR(co_await context.loop.CallOnLoop<Status>(kControlLoopIndex, add_claim));
+  co_return FormatJson(true);
+}
+
+Reply HandleCheckStop(AdminContext& context, Parameters parameters) {
+  CO_ASSIGN_OR_RETURN(StopClaim claim, ParseStopClaim(context, parameters));
+  CO_ASSIGN_OR_RETURN(const uint64_t recovery_id, ParseNumber("RECOVERY_ID", parameters[3]));
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[4]));
+  claim.version = {.recovery_id = recovery_id, .revision = static_cast<Revision>(revision)};
+  const auto check = [claim](NodeLoop& loop) { return loop.stop_claims->IsOnlyClaim(claim); };
+  CO_ASSIGN_OR_RETURN(const bool is_only_claim,
+                      co_await context.loop.CallOnLoop<Result<bool>>(kControlLoopIndex, check));
+  co_return FormatJson(is_only_claim);
 }
 
 Reply HandleAnnouncePrimary(AdminContext& context, Parameters parameters) {
@@ -418,7 +432,8 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"changes", "CHANGES CLUSTER_ID REVISION", 2, 2, HandleChanges},
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
     {"records", "RECORDS CLUSTER_ID REVISION", 2, 2, HandleRecords},
-    {"claim-stop", "CLAIM-STOP RECEIVER NODE STOP_ID START_ID", 4, 4, HandleClaimStop},
+    {"claim-stop", "CLAIM-STOP RECEIVER NODE START_ID", 3, 3, HandleClaimStop},
+    {"check-stop", "CHECK-STOP RECEIVER NODE START_ID RECOVERY_ID REVISION", 5, 5, HandleCheckStop},
     {"announce-primary", "ANNOUNCE-PRIMARY ANNOUNCEMENT", 1, 1, HandleAnnouncePrimary},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},

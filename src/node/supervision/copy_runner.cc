@@ -17,6 +17,7 @@
 #include "node/admin/full_replica_resync.h"
 #include "node/admin/recovery_fencing.h"
 #include "node/admin/saturation_monitor.h"
+#include "node/admin/stop_claims.h"
 #include "node/supervision/copy_health.h"
 #include "node/supervision/format_converter.h"
 #include "node/supervision/kept_file_collector.h"
@@ -130,6 +131,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                                .peer_port = identity.peer_port()},
                       .directory = options.store.directory,
                       .ask_most_nodes = std::bind_front(AskMostNodes, std::ref(loop)),
+                      .claim_last_stop = std::bind_front(ClaimLastStop, std::ref(loop)),
                       .sync_group_bytes = node.options.sync_group_bytes,
                       .inherited_promise = node.closed_copy_promises.FindPromise(identity.shard)};
   CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));

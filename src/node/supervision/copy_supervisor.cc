@@ -82,13 +82,13 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
       ports_(loop, contents.copies),
       probe_listener_scope_(loop.runtime),
       scope_(loop.runtime) {
-  const StopClaim claim{loop.node.options.name, last_stop.id,
-                        last_stop.id == 0 ? 0 : loop.runtime.GetRandom()};
   for (const auto& [shard, identity] : contents.copies) {
     loop_.node.disk_space.lease_budget().ExpectCopy(directory_.GetCopyPath(identity));
     HostedCopy& copy = StartCopy(identity, /*is_saved=*/identity.client_port != 0);
     const auto stopped = std::ranges::find(last_stop.copies, identity.id, &StoppedCopy::id);
-    if (stopped != last_stop.copies.end()) copy.resumed = {claim, *stopped};
+    if (stopped != last_stop.copies.end()) {
+      copy.resumed = {last_stop.id, last_stop.replaced_revision, *stopped};
+    }
   }
   for (const CopyDirectory& copy : contents.retained_copies) retained_.Add(copy);
   for (const std::string& path : contents.removed_paths) retained_.FinishDeletion(path);
@@ -110,7 +110,7 @@ Task<Error> CopySupervisor::Run() {
 
 void CopySupervisor::StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement) {
   const std::string& node = loop_.node.options.name;
-  if (!placement.HasNode(node) && !IsCurrentVoterOn(shard, node)) return;
+  if (!placement.HasNode(node) && !HasCurrentRoleOn(shard, node)) return;
   const Member* unopened = FindUnopenedMember(shard, node);
   if (unopened == nullptr && retained_.IsReplacementPending(shard.id)) return;
   const CopyId id =
@@ -223,7 +223,7 @@ Task<std::optional<CopyDirectoryKind>> CopySupervisor::HandleFailure(HostedCopy&
   const std::string& node = loop_.node.options.name;
   const bool is_needed = shard.FindMember(copy.identity.id) != nullptr ||
                          (!copy.needs_salvage && (view.placements.at(id).record.HasNode(node) ||
-                                                  IsCurrentVoterOn(shard, node)));
+                                                  HasCurrentRoleOn(shard, node)));
   const Member* unopened = FindUnopenedMember(shard, node);
   if (!is_needed || (unopened != nullptr && unopened->copy != copy.identity.id)) {
     co_return CopyDirectoryKind::kRetained;

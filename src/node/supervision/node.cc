@@ -19,6 +19,7 @@
 #include "node/admin/overload_monitor.h"
 #include "node/admin/placement_requests.h"
 #include "node/admin/record_exchange.h"
+#include "node/admin/stop_claims.h"
 #include "node/admin/upgrade_monitor.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
@@ -209,7 +210,8 @@ Task<Status> Node::PublishProvisionalView() {
   CO_ASSIGN_OR_RETURN(const auto view, co_await FetchNewestRecords(control_loop(), saved_view));
   if (has_etcd_view_) co_return {};
   CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *view));
-  // This process would not claim that stop, so the disk that has it would still count as current.
+  // Only that record names the peers that would vouch for the stop, and so need this process's
+  // claim.
   const uint64_t stop_id = view->nodes.at(state_.info.name).record.stop_id;
   if (stop_id != 0 && stop_id != last_stop_->id) {
     co_return MakeError(ErrorCode::kConflict, "its disk lacks the record of its last orderly stop");
@@ -274,6 +276,7 @@ Task<Status> Node::RegisterAndFollowEtcd(const DataDirectoryContents& contents) 
   scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(SupersedeLostVoters(loop));
+  scope.Spawn(loop.stop_claims->VersionClaims(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
   if (has_stop_record) scope.Spawn(DeleteStopRecordOnceRegistered(loop));
   co_return co_await Race(loop.runtime, WaitForRegistrationLoss(loop, revision),

@@ -9,18 +9,19 @@
 #include "cluster/membership/logged_membership.h"
 #include "cluster/metadata/failure_domains.h"
 #include "node/admin/node_report.h"
+#include "node/admin/stop_claims.h"
 #include "runtime/async/state_file.h"
 
 namespace pinkv {
 namespace {
 
-constexpr uint32_t kStopRecordFormatVersion = 1;
+constexpr uint32_t kStopRecordFormatVersion = 2;
 constexpr const char* kStopRecordFileName = "stop-record";
 // A node that stops without etcd is delayed by the first, and by the second at most.
 constexpr Duration kEtcdReadTimeout = 1s;
 constexpr Duration kRecordingTimeout = 5s;
 constexpr Duration kPollInterval = 100ms;
-// Most copies catch up sooner, and then cost their peers no claim.
+// Most copies catch up sooner, and then ask no peer.
 constexpr Duration kProofInterval = 300ms;
 
 StateFile OpenStopRecord(NodeLoop& loop) {
@@ -50,6 +51,7 @@ Task<Status> RecordStop(NodeLoop& loop) {
   loop.runtime.ReachProbe("node.recording_stop");
   // A record on the disk makes a start without etcd wait for more nodes, so none is left in vain.
   CO_ASSIGN_OR_RETURN(auto node, co_await fetch_own_record());
+  record.replaced_revision = node.revision;
   StateFile file = OpenStopRecord(loop);
   CO_RETURN_IF_ERROR(co_await file.Write(Encode(record)));
   while (node.record.seed_endpoint == info.seed_endpoint) {
@@ -63,7 +65,7 @@ Task<Status> RecordStop(NodeLoop& loop) {
 }
 
 // The claims of a node that has lost the peer's disk prove nothing.
-Task<Result<bool>> IsFirstClaim(NodeLoop& loop, const Member& peer, const StopClaim& claim) {
+Task<Result<bool>> IsStopUnclaimed(NodeLoop& loop, const Member& peer, Revision replaced_revision) {
   const ClusterView& view = *loop.cluster.view();
   if (!view.nodes.contains(peer.node)) co_return false;
   const NodeReports reports = co_await FetchNodeReports(
@@ -71,7 +73,7 @@ Task<Result<bool>> IsFirstClaim(NodeLoop& loop, const Member& peer, const StopCl
   if (FindMemberReport(reports, peer) == nullptr) {
     co_return MakeError(ErrorCode::kUnavailable, "the copy on {} is not open", peer.node);
   }
-  co_return co_await SendStopClaim(loop, peer.node, claim);
+  co_return co_await CheckStopClaims(loop, peer.node, replaced_revision);
 }
 
 Task<> SetClosedCopyDetail(NodeLoop& loop, ShardId shard, std::string detail) {
@@ -134,7 +136,7 @@ Task<> WaitUntilStartIsRecorded(NodeLoop& loop, ShardId shard, ResumedCopy copy)
   std::vector<Member>& peers = copy.state.peers;
   bool has_waited = false;
   while (!loop.node.is_registered && !peers.empty()) {
-    const Result<bool> reply = co_await SendStopClaim(loop, peers.back().node, copy.claim);
+    const Status reply = co_await ClaimLastStop(loop, peers.back().node);
     if (reply) {
       peers.pop_back();
       continue;
@@ -150,21 +152,22 @@ Task<> WaitUntilStartIsRecorded(NodeLoop& loop, ShardId shard, ResumedCopy copy)
 
 Task<> ProveOrderlyStop(NodeLoop& loop, CopyContext& context, const Replicator& replicator,
                         ResumedCopy copy) {
-  std::optional<bool> is_first;
+  std::optional<bool> is_unclaimed;
   const auto ask_peer = [&](size_t index) -> Task<Status> {
-    const Result<bool> reply = co_await IsFirstClaim(loop, copy.state.peers[index], copy.claim);
-    if (reply) is_first = is_first.value_or(true) && *reply;
+    const Result<bool> reply =
+        co_await IsStopUnclaimed(loop, copy.state.peers[index], copy.replaced_revision);
+    if (reply) is_unclaimed = is_unclaimed.value_or(true) && *reply;
     co_return {};
   };
-  while (!is_first) {
+  while (!is_unclaimed) {
     co_await loop.runtime.Sleep(kProofInterval);
     if (replicator.GetStatus().has_caught_up_since_restart) co_return;
     if (!loop.node.is_registered) continue;
-    if (loop.node.removed_stop_id != copy.claim.stop_id) co_return;
+    if (loop.node.removed_stop_id != copy.stop_id) co_return;
     const size_t peer_count = copy.state.peers.size();
     (void)co_await RunConcurrently(loop.runtime, peer_count, peer_count, ask_peer);
   }
-  if (!*is_first) co_return;
+  if (!*is_unclaimed) co_return;
   LogInfo("{}: its disk has not been used since an orderly stop", context.GetName());
   loop.runtime.ReachProbe("node.orderly_stop_proven");
   context.promise_at_stop = copy.state.promised_epoch;

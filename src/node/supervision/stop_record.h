@@ -5,29 +5,30 @@
 // in etcd. A disk that has that id is current unless another process has run on it since.
 //
 // Invariants:
-//   - Before a copy opens from such a disk, either the id is gone from etcd, or the nodes of all of
-//     the copy's peers have a claim of it.
+//   - Before a copy takes part in its shard, on whatever disk, either the id is gone from etcd, or
+//     the nodes of all of the copy's peers have a claim by its process.
 //   - So a copy is trusted only if this process has removed the id from etcd, and one of those
-//     nodes has no claim by another process.
+//     nodes has no claim by another process that may have followed the stop.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "cluster/election/replicator.h"
-#include "node/admin/stop_claims.h"
 #include "node/loops/node_loop.h"
 
 namespace pinkv {
 
 struct StopRecord {
-  uint64_t id = 0;  // 0 if the disk has no record.
+  uint64_t id = 0;                 // 0 if the disk has no record.
+  Revision replaced_revision = 0;  // Of the node's record, before it got the id.
   std::vector<StoppedCopy> copies;
 };
 
 // For the first opening of a copy in this process. A later one may have promised more.
 struct ResumedCopy {
-  StopClaim claim;
+  uint64_t stop_id = 0;
+  Revision replaced_revision = 0;
   StoppedCopy state;
 };
 

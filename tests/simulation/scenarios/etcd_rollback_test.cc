@@ -320,6 +320,34 @@ TEST(EtcdRollbackScenario, SyncingReplacementBecomesTheWitnessOfADeadReplica) {
   }
 }
 
+// The replacement has not registered, so only a successor of the witness can complete a quorum.
+TEST(EtcdRollbackScenario, OutdatedWitnessIsSucceededOutsideThePlacement) {
+  ClusterOptions options;
+  options.node.lease_cap_bytes = 64 * kKiB;
+  RollbackScenario scenario("outdated witness", options);
+  SimulatedNode& witness = *scenario.replicas[0];
+  witness.Crash();
+  scenario.WaitForVoter(witness, false);
+  for (int index = 0; index < 100; ++index) {
+    scenario.CallPrimary({"SET", "filler", std::string(20 * kKiB, 'x')});
+    scenario.RunFor(50ms);
+  }
+  scenario.SubmitAdminCommand({"replace-node", witness.name(), scenario.spares[0]->name()});
+  scenario.metadata().SetReachable(scenario.spares[0]->machine(), false);
+  scenario.RunFor(2s);
+  const CopyId outdated_copy = scenario.GetShard(kShard).witness;
+  witness.Start();
+  scenario.WaitUntil("the witness opens", [&] { return witness.FindCopy(kShard) != nullptr; });
+  scenario.WaitUntil("the outdated copy closes", [&] {
+    return witness.FindCopy(kShard) == nullptr || witness.FindCopy(kShard)->id != outdated_copy;
+  });
+  scenario.RunFor(3s);
+  scenario.primary->Crash();
+  ASSERT_TRUE(scenario.RunUntilPrimaryServes({scenario.replicas[1], &witness}, 1min));
+  scenario.RunFor(1s);
+  EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("old")");
+}
+
 TEST(EtcdRollbackScenario, NewestMembershipSurvivesCheckpointsRestartsAndFullSyncs) {
   RollbackScenario scenario("old membership record");
   const LoggedMembership logged = GetLoggedMembership(*scenario.primary);

@@ -347,6 +347,68 @@ TEST(OutageScenario, DiskFromBeforeTheRecordedStopWaitsForEtcd) {
   EXPECT_EQ(scenario.WaitForValue(20s), is_acknowledged ? "new" : "old");
 }
 
+// Bug 373: no other node knows of the stop, so the earlier disk starts, and cannot name that stop.
+TEST(OutageScenario, StartFromAnEarlierDiskClaimsAStopThatOnlyEtcdHas) {
+  for (const bool does_peer_reach_etcd_first : {false, true}) {
+    OutageScenario scenario(fmt::format("unseen stop, peer first {}", does_peer_reach_etcd_first));
+    SimulatedNode& node = *scenario.first;
+    node.LosePower();
+    const auto earlier_snapshot = node.disk().TakeSnapshot();
+    node.Start();
+    scenario.RunFor(3s);
+    scenario.WaitUntilSettled();
+    scenario.faults().RunAtProbe("node.recording_stop", [&](SimulatedNode& /*node*/) {
+      scenario.metadata().SetReachable(scenario.primary->machine(), false);
+      scenario.metadata().SetReachable(scenario.second->machine(), false);
+    });
+    scenario.StopInOrder({&node});
+    const auto last_snapshot = node.disk().TakeSnapshot();
+    scenario.metadata().SetAvailable(false);
+    node.disk().RestoreSnapshot(earlier_snapshot);
+    node.Start();
+    scenario.WaitUntilCaughtUp(node);
+    scenario.second->Crash();
+    ASSERT_TRUE(scenario.TryWrite("new"));
+    scenario.LoseAllPower();
+
+    node.disk().RestoreSnapshot(last_snapshot);
+    scenario.metadata().SetAvailable(true);
+    scenario.metadata().SetReachable(scenario.primary->machine(), true);
+    scenario.metadata().SetReachable(scenario.second->machine(), true);
+    const uint64_t proof_count = scenario.GetProbeCount("node.orderly_stop_proven");
+    (does_peer_reach_etcd_first ? *scenario.second : node).Start();
+    scenario.RunFor(2s);
+    (does_peer_reach_etcd_first ? node : *scenario.second).Start();
+    EXPECT_EQ(scenario.WaitForValue(20s), "unavailable");
+    EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), proof_count);
+    scenario.primary->Start();
+    EXPECT_EQ(scenario.WaitForValue(20s), "new");
+  }
+}
+
+TEST(OutageScenario, ClaimOfAStartWithoutEtcdCoversNoLaterStop) {
+  OutageScenario scenario("stop after a claim");
+  SimulatedNode& node = *scenario.first;
+  scenario.metadata().SetAvailable(false);
+  node.Crash();
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  node.Crash();
+  scenario.metadata().SetAvailable(true);
+  node.Start();
+  scenario.RunFor(5s);
+  scenario.WaitUntilSettled();
+  ASSERT_TRUE(scenario.TryWrite("new"));
+
+  scenario.primary->LosePower();
+  scenario.StopInOrder({&node, scenario.second});
+  const uint64_t proof_count = scenario.GetProbeCount("node.orderly_stop_proven");
+  node.Start();
+  scenario.second->Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "new");
+  EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), proof_count + 2);
+}
+
 TEST(OutageScenario, StaleListingIsNoRollback) {
   OutageScenario scenario("stale listing");
   const MetadataSnapshot snapshot = scenario.metadata().List("");

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
 #include <string>
 #include <vector>
 
@@ -101,6 +102,46 @@ TEST(PromiseScenario, WinnerThatReturnsAfterItsDeclaredLossTruncatesNoLaterWrite
   });
   scenario.WaitUntilSettled();
   EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("new")");
+}
+
+// Bug 369: while the winner's disk is from before its election, no log has that epoch.
+TEST(PromiseScenario, WinnerWhoseDiskIsRestoredTwiceTruncatesNoLaterWrite) {
+  for (const bool is_voter_disk_full : {false, true}) {
+    PromiseScenario scenario(fmt::format("winner restored twice, full {}", is_voter_disk_full), 3);
+    scenario.RunFor(2s);  // The nodes save the records.
+    const std::array earlier_snapshots = {scenario.replicas[0]->disk().TakeSnapshot(),
+                                          scenario.replicas[1]->disk().TakeSnapshot()};
+    scenario.metadata().SetAvailable(false);
+    if (is_voter_disk_full) {
+      for (SimulatedNode* node : scenario.replicas) {
+        scenario.InjectFault(FaultKind::kFullDisk, *node, 3s);
+      }
+    }
+    SimulatedNode& winner = scenario.SeparateCandidateAt("failover.recovered");
+    const size_t winner_index = scenario.replicas[0] == &winner ? 0 : 1;
+    SimulatedNode& voter = *scenario.replicas[1 - winner_index];
+    voter.LosePower();
+    scenario.RunFor(50ms);
+    winner.LosePower();
+    const auto later_snapshot = winner.disk().TakeSnapshot();
+    scenario.RunFor(3s);
+    winner.disk().RestoreSnapshot(earlier_snapshots.at(winner_index));
+    scenario.simulation().network().HealLinks();
+    scenario.metadata().SetAvailable(true);
+    voter.Start();
+    winner.Start();
+    scenario.RunFor(5s);
+    scenario.WaitForRecordedPrimary();
+    ASSERT_EQ(scenario.CallPrimary({"SET", "cart", "new"}), kOk);
+    scenario.WaitUntilSettled();
+
+    for (SimulatedNode& node : scenario.nodes()) node.LosePower();
+    winner.disk().RestoreSnapshot(later_snapshot);
+    for (SimulatedNode& node : scenario.nodes()) node.Start();
+    scenario.RunFor(5s);
+    scenario.WaitUntilSettled();
+    EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("new")");
+  }
 }
 
 TEST(PromiseScenario, RecoveryEndsTheWaitForALearnerWhosePromotionIsOnlyLogged) {
