@@ -44,17 +44,25 @@ class BackupTarget:
             backup if error else self._restore_slots(backup, slots, "--input-dir", self.directory)
         )
 
-    def restore_archive(self, generator: random.Random, slots: Sequence[int]) -> Operation:
-        """Restores a recent time. A fault may leave none, but may fail no restorable one."""
+    def restore_archive(
+        self, generator: random.Random, slots: Sequence[int], start_time: float
+    ) -> Operation:
+        """Restores a recent time that has every write before the Unix time `start_time`.
+
+        A fault may leave no such time, but may fail no restorable one.
+        """
         output = self.build.run_pinkv("archive", "status", "--json", "--url", self.archive_url)
         status, now_ns = json.loads(output.stdout), time.monotonic_ns()
-        if status["restorable_until"] is None:
-            return Operation("archive", "", None, "no restorable time", REFUSED, now_ns, now_ns)
         first, last = (
-            datetime.fromisoformat(status[name]).timestamp()
+            datetime.fromisoformat(status[name]).timestamp() if status[name] else 0
             for name in ("restorable_from", "restorable_until")
         )
-        unix_time = generator.uniform(max(first, last - _MAX_ARCHIVE_AGE_SECONDS), last)
+        first = max(
+            first, last - _MAX_ARCHIVE_AGE_SECONDS, start_time + _ARCHIVE_TOLERANCE_NS / 1e9
+        )
+        if first > last:
+            return Operation("archive", "", None, "no restorable time", REFUSED, now_ns, now_ns)
+        unix_time = generator.uniform(first, last)
         text = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds")
         time_ns = now_ns - int((time.time() - unix_time) * 1e9)
         interval_ns = (time_ns - _ARCHIVE_TOLERANCE_NS, time_ns + _ARCHIVE_TOLERANCE_NS)

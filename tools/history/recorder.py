@@ -201,11 +201,12 @@ class Recorder:
 
     def _run_backups(self, target: BackupTarget, index: int) -> None:
         names = (f"backup{number}" for number in itertools.count())
+        start_time = time.time()  # The objects are initialized.
         with self._open_session("backup") as session:
             while not self._is_stopped():
                 slots = [compute_slot(key) for _, _, keys in self._objects for key in keys]
                 if target.archive_url and session.generator.random() < 0.5:
-                    backup = target.restore_archive(session.generator, slots)
+                    backup = target.restore_archive(session.generator, slots, start_time)
                 else:
                     backup = target.back_up_and_restore(self._seeds, slots)
                 session.writer.append_operation(MOVES_OBJECT, backup)
