@@ -16,6 +16,7 @@ function(add_fuzzer name run_count)
 endfunction()
 
 add_fuzzer(archive_fuzzer 20000)
+add_fuzzer(change_fuzzer 200000)
 add_fuzzer(command_fuzzer 2000)
 add_fuzzer(etcd_record_fuzzer 20000)
 add_fuzzer(file_fuzzer 3000)

@@ -238,6 +238,9 @@ void Collection::WriteIndexed(const std::optional<CollectionMember>& current,
     const auto old_score = current ? std::optional(current->score) : std::nullopt;
     transaction_.WriteScore(info_.collection, updated.name, old_score, updated.score);
   } else {
+    if (updated.expiry != kNoExpiry) {
+      transaction_.DescribeNextWrite(AnnotationKind::kFieldDeadline, updated.expiry);
+    }
     transaction_.WriteField(info_.collection, updated.name, current.has_value(), updated.value);
     has_indexed_writes_ = true;
     const UnixMillis deadline = current ? current->expiry : kNoExpiry;

@@ -24,6 +24,7 @@ Task<Status> Collection::OpenWithDeadlines(bool may_leave_due_fields) {
   info_ = {stored_info_.type, stored_info_.GetKeyDeadline(), stored_info_.collection};
   CO_RETURN_IF_ERROR(co_await OpenMembers());
   if (!has_due_fields) co_return {};
+  transaction_.BeginFieldExpiry();
   CO_RETURN_IF_ERROR(co_await RemoveDueFields(may_leave_due_fields));
   CO_RETURN_IF_ERROR(co_await Save());
   transaction_.RecordFieldExpiry();
@@ -95,6 +96,8 @@ Task<Status> Collection::SetKeyDeadline(UnixMillis deadline) {
 
 Status Collection::SetFieldDeadline(const CollectionMember& current, UnixMillis deadline) {
   if (is_indexed()) {
+    if (current.expiry == kNoExpiry && deadline == kNoExpiry) return {};
+    transaction_.DescribeNextWrite(AnnotationKind::kFieldDeadline, deadline, current.value);
     WriteIndexedDeadline(current.name, current.expiry, deadline);
     return {};
   }

@@ -101,6 +101,11 @@ Task<Status> ConsumerGroup::Destroy(CommandContext& context) {
   co_return {};
 }
 
+void ConsumerGroup::DescribeName() {
+  if (std::exchange(is_name_described_, true)) return;
+  stream_->transaction().DescribeNextWrite(AnnotationKind::kGroupName, state_.number, name());
+}
+
 std::string ConsumerGroup::MakeConsumerKey(std::string_view name) const {
   return (prefix_ + kNameTag).append(name);
 }
@@ -131,6 +136,7 @@ Task<Result<Consumer>> ConsumerGroup::FindOrCreateConsumer(std::string_view name
 }
 
 void ConsumerGroup::SaveConsumer(Consumer& consumer) {
+  if (!consumer.is_stored) DescribeName();
   stream_->GetSpace(StreamSpace::kConsumers)
       .Write(MakeConsumerKey(consumer.name), std::exchange(consumer.is_stored, true),
              Encode(consumer.state));
@@ -156,6 +162,7 @@ Task<Result<uint64_t>> ConsumerGroup::RemoveConsumer(CommandContext& context,
       }
     }
   }
+  DescribeName();
   stream_->GetSpace(StreamSpace::kConsumers).Remove(MakeConsumerKey(consumer.name));
   co_return co_await RemovePrefix(context, index, index_prefix);
 }
@@ -197,6 +204,7 @@ Task<Result<std::optional<Delivery>>> ConsumerGroup::FindDelivery(StreamId id) c
 
 void ConsumerGroup::WriteDelivery(StreamId id, const std::optional<Delivery>& current,
                                   const Delivery& updated) {
+  DescribeName();
   stream_->GetSpace(StreamSpace::kPending)
       .Write(EncodeStreamKey(id, prefix_), current.has_value(), Encode(updated));
   if (id > state_.max_pending_id) EditState().max_pending_id = id;
@@ -207,6 +215,7 @@ void ConsumerGroup::WriteDelivery(StreamId id, const std::optional<Delivery>& cu
 }
 
 void ConsumerGroup::RemoveDelivery(StreamId id, const Delivery& current) {
+  DescribeName();
   stream_->GetSpace(StreamSpace::kPending).Remove(EncodeStreamKey(id, prefix_));
   stream_->GetSpace(StreamSpace::kPendingByConsumer)
       .Remove(EncodeStreamKey(id, MakeIndexPrefix(current.consumer_number)));

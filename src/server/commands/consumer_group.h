@@ -118,6 +118,8 @@ class ConsumerGroup {
 
   // Requires a stored group. The only group of a stream needs no rank query.
   ReadyOrTask<Result<KeySelection>> SelectOwnKeys(KeySpaceId space) const;
+  // Precedes a write whose key has only the group's number.
+  void DescribeName();
   std::string MakeConsumerKey(std::string_view name) const;
   std::string MakeIndexPrefix(uint64_t consumer_number) const;
 
@@ -127,6 +129,7 @@ class ConsumerGroup {
   GroupState state_;
   bool is_stored_ = true;
   bool is_modified_ = false;
+  bool is_name_described_ = false;
 };
 
 // The user error of XPENDING and the claims, unless the stream has the group.

@@ -53,8 +53,7 @@ Task<Status> HandleRename(CommandContext& context, bool replaces) {
   const bool is_renamed =
       source.name != destination.name && (replaces || !transaction.Find(destination));
   if (is_renamed && info->collection.value != 0) {
-    transaction.Delete(source);
-    transaction.Put(destination, *info, {});
+    transaction.RenameCollection(source, destination, *info);
   } else if (is_renamed) {
     CO_ASSIGN_OR_RETURN(const std::string_view value, co_await ReadValue(transaction, source));
     transaction.Put(destination, *info, value);

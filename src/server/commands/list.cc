@@ -28,6 +28,10 @@ ListPosition GetMinGap(uint64_t element_count) {
   return ListPosition{1} << (8 + 3 * std::bit_width(element_count));
 }
 
+AnnotationKind GetPopKind(Direction end) {
+  return end == kAscending ? AnnotationKind::kPopHead : AnnotationKind::kPopTail;
+}
+
 }  // namespace
 
 ReadyOrTask<Status> List::Open() {
@@ -154,6 +158,7 @@ ReadyOrTask<Status> List::Push(Direction end, std::string_view element) {
     end_position = PositionKey::Decode(*key);
   }
   const ListPosition position = GetPushPosition(*end_position, end);
+  if (end == kAscending) context_.transaction.DescribeNextWrite(AnnotationKind::kPushHead);
   InsertEntry(position, element);
   end_position = position;
   return Status();
@@ -183,6 +188,7 @@ Task<Status> List::PopIndexed(Direction end, uint64_t count, ElementVisitor visi
     return visit(element);
   };
   CO_RETURN_IF_ERROR(co_await ScanEntries(range, end, visit_entry));
+  if (!positions.empty()) context_.transaction.DescribeNextWrite(GetPopKind(end), positions.size());
   for (const ListPosition position : positions) RemoveEntry(position);
   co_return {};
 }
@@ -204,23 +210,24 @@ Task<Status> List::TrimIndexed(Direction end, uint64_t count) {
   if (count <= kMaxUntrimmedCount) {
     co_return co_await PopIndexed(end, count, [](std::string_view) { return true; });
   }
+  context_.transaction.DescribeNextWrite(GetPopKind(end), count);
   CO_RETURN_IF_ERROR(co_await indexed_->RemoveRanks(context_, ranks().Slice(end, 0, count)));
   indexed_count_ -= count;
   end_positions_ = {};
   co_return {};
 }
 
-ReadyOrTask<Status> List::Insert(uint64_t rank, std::string_view element) {
+ReadyOrTask<Status> List::Insert(uint64_t rank, std::string_view element, ListPivot pivot) {
   if (rank == 0 || rank == size()) return Push(rank == 0 ? kAscending : kDescending, element);
   if (!indexed_) {
     is_key_modified_ = true;
     if (inline_.Insert(rank, element)) return Status();
     MoveToRangeIndex();
   }
-  return InsertBetween(rank, element);
+  return InsertBetween(rank, element, pivot);
 }
 
-Task<Status> List::InsertBetween(uint64_t rank, std::string_view element) {
+Task<Status> List::InsertBetween(uint64_t rank, std::string_view element, ListPivot pivot) {
   ListPosition lower = 0;
   ListPosition upper = 0;
   const auto shift_positions = [&](std::string_view key, std::string_view) {
@@ -231,6 +238,9 @@ Task<Status> List::InsertBetween(uint64_t rank, std::string_view element) {
   // The reads of an aborted transaction are meaningless.
   CO_RETURN_IF_ERROR(context_.transaction.CheckCanCommit());
   if (upper - lower > 1) {
+    context_.transaction.DescribeNextWrite(
+        pivot.precedes_insertion ? AnnotationKind::kInsertAfter : AnnotationKind::kInsertBefore,
+        rank, pivot.element);
     InsertEntry(lower + (upper - lower) / 2, element);
     co_return {};
   }
@@ -238,7 +248,7 @@ Task<Status> List::InsertBetween(uint64_t rank, std::string_view element) {
   if (!has_spread) {
     CO_RETURN_IF_ERROR(co_await Rewrite([](uint64_t, std::string_view) { return true; }));
   }
-  co_return co_await Insert(rank, element);
+  co_return co_await Insert(rank, element, pivot);
 }
 
 Task<Result<bool>> List::SpreadNeighbors(uint64_t rank) {
@@ -270,6 +280,7 @@ Task<Result<bool>> List::SpreadNeighbors(uint64_t rank) {
       CO_RETURN_IF_ERROR(co_await PaceLoop(context_));
     }
     for (const CollectionMember& entry : entries.members()) {
+      context_.transaction.DescribeNextWrite(AnnotationKind::kInternal);
       InsertEntry(lower += gap, entry.value);
       CO_RETURN_IF_ERROR(co_await PaceLoop(context_, CountIterations(entry.value)));
     }
@@ -280,12 +291,17 @@ Task<Result<bool>> List::SpreadNeighbors(uint64_t rank) {
 
 ReadyOrTask<Status> List::Replace(uint64_t rank, std::string_view element) {
   if (indexed_) return ReplaceIndexed(rank, element);
+  is_key_modified_ = true;
   inline_.Remove({rank, rank + 1});
-  return Insert(rank, element);
+  if (inline_.Insert(rank, element)) return Status();
+  PINKV_CHECK(inline_.Insert(rank, ""), "an empty element takes no more room than the old one");
+  MoveToRangeIndex();
+  return ReplaceIndexed(rank, element);
 }
 
 Task<Status> List::ReplaceIndexed(uint64_t rank, std::string_view element) {
   CO_ASSIGN_OR_RETURN(const ListPosition position, co_await ReadPosition(rank));
+  context_.transaction.DescribeNextWrite(AnnotationKind::kSetElement, rank);
   indexed_->Update(PositionKey(position).view(), element);
   co_return {};
 }
@@ -325,6 +341,12 @@ Task<Result<uint64_t>> List::RemoveIndexedOccurrences(std::string_view element, 
   if (match_count == scanned_count) {
     CO_RETURN_IF_ERROR(co_await Trim(direction, match_count));
   } else if (match_count == positions.size()) {
+    if (match_count > 0) {
+      context_.transaction.DescribeNextWrite(direction == kAscending
+                                                 ? AnnotationKind::kRemoveFromHead
+                                                 : AnnotationKind::kRemoveFromTail,
+                                             match_count, element);
+    }
     for (const ListPosition position : positions) {
       RemoveEntry(position);
       CO_RETURN_IF_ERROR(co_await PaceLoop(context_));

@@ -26,6 +26,12 @@ struct ElementWriter {
   ReplyWriter& reply;
 };
 
+// The first element of a list that has this value.
+struct ListPivot {
+  std::string_view element;
+  bool precedes_insertion = false;
+};
+
 class List {
  public:
   // Without Open it is a new, empty list, with which Save replaces the key and its expiry.
@@ -52,8 +58,8 @@ class List {
   ReadyOrTask<Status> Pop(Direction end, uint64_t count, ElementVisitor visit);
   // Removes `count` elements at `end`.
   ReadyOrTask<Status> Trim(Direction end, uint64_t count);
-  // `element` gets `rank`, which may be size().
-  ReadyOrTask<Status> Insert(uint64_t rank, std::string_view element);
+  // `element` gets `rank`, which may be size(), and is beside `pivot`.
+  ReadyOrTask<Status> Insert(uint64_t rank, std::string_view element, ListPivot pivot);
   ReadyOrTask<Status> Replace(uint64_t rank, std::string_view element);
   // Removes the first `max_count` occurrences in `direction`, and returns how many there were.
   ReadyOrTask<Result<uint64_t>> RemoveOccurrences(std::string_view element, Direction direction,
@@ -91,7 +97,7 @@ class List {
   Task<Result<uint64_t>> RemoveIndexedOccurrences(std::string_view element, Direction direction,
                                                   uint64_t max_count);
   // These two require an element on each side of `rank`.
-  Task<Status> InsertBetween(uint64_t rank, std::string_view element);
+  Task<Status> InsertBetween(uint64_t rank, std::string_view element, ListPivot pivot);
   // Moves the neighbors of `rank` apart. Returns false, without an effect, if they are too many.
   Task<Result<bool>> SpreadNeighbors(uint64_t rank);
   // Replaces the collection with one that has the elements for which `keeps(rank, element)` holds.

@@ -102,7 +102,8 @@ Task<Status> HandleInsert(CommandContext& context) {
     context.reply.WriteInteger(list.empty() ? 0 : -1);
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await list.Insert(rank + is_after, context.arguments[4]));
+  CO_RETURN_IF_ERROR(co_await list.Insert(rank + is_after, context.arguments[4],
+                                          {context.arguments[3], is_after}));
   list.Save();
   context.reply.WriteInteger(list.size());
   co_return {};

@@ -131,6 +131,8 @@ class StreamDecoder {
       group_ = ConsumerGroup::Create(*target_, name);
       group_->EditState().last_id = last_id;
       group_->EditState().read_count = read_count;
+      // An archive's readers need the group before its consumers.
+      group_->Save();
     }
     CO_RETURN_IF_ERROR(co_await DecodePendingEntries());
     std::optional<std::string> consumer_name;

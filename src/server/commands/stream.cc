@@ -136,6 +136,7 @@ void Stream::Append(const StreamEntry& entry) {
 }
 
 void Stream::Remove(StreamId id) {
+  transaction_.DescribeNextWrite(AnnotationKind::kDeleteEntry);
   GetSpace(StreamSpace::kEntries).Remove(EncodeStreamKey(id));
   if (id > metadata_.max_deleted_id) EditMetadata().max_deleted_id = id;
 }

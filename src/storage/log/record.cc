@@ -40,8 +40,6 @@ constexpr unsigned kHasOldValue = 1;
 constexpr unsigned kHasNewValue = 2;
 // Flags of a RangeTombstoneRecord.
 constexpr unsigned kHasEnd = 1;
-// Flags of an AnnotationRecord, which also uses kHasCollection.
-constexpr unsigned kEndsTransaction = 1;
 
 size_t ComputePadding(size_t record_size) {
   return record_size < kMinKeyRecordBytes ? kMinKeyRecordBytes - record_size : 0;
@@ -126,13 +124,11 @@ void AppendAlternative(std::string& output, const RangeTombstoneRecord& record) 
 }
 
 void AppendAlternative(std::string& output, const AnnotationRecord& record) {
-  const bool has_collection = record.collection != CollectionId{};
-  AppendHeader(
-      output, RecordKind::kAnnotation, record.slot,
-      (record.ends_transaction ? kEndsTransaction : 0) | (has_collection ? kHasCollection : 0));
-  AppendFixed(output, record.event);
-  if (has_collection) AppendFixed(output, record.collection);
-  AppendLengthPrefixed(output, record.key);
+  AppendHeader(output, RecordKind::kAnnotation, record.slot);
+  AppendFixed(output, record.kind);
+  AppendFixed(output, record.type);
+  AppendVarint(output, record.number);
+  AppendLengthPrefixed(output, record.text);
 }
 
 void AppendAlternative(std::string& output, const WatchRecord& record) {
@@ -231,13 +227,9 @@ RangeTombstoneRecord ReadRangeTombstone(ByteReader& reader, const RecordHeader& 
 }
 
 AnnotationRecord ReadAnnotation(ByteReader& reader, const RecordHeader& header) {
-  CheckFlags(reader, header, kEndsTransaction | kHasCollection);
-  AnnotationRecord record{.slot = header.slot,
-                          .event = reader.ReadFixed<KeyEvent>(),
-                          .ends_transaction = (header.flags & kEndsTransaction) != 0};
-  if (header.flags & kHasCollection) record.collection = reader.ReadFixed<CollectionId>();
-  record.key = reader.ReadLengthPrefixed();
-  return record;
+  CheckFlags(reader, header, 0);
+  return {header.slot, reader.ReadFixed<AnnotationKind>(), reader.ReadFixed<ValueType>(),
+          reader.ReadVarint(), reader.ReadLengthPrefixed()};
 }
 
 }  // namespace

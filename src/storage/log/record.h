@@ -10,6 +10,7 @@
 #include "base/encoding.h"
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "storage/log/annotation_kind.h"
 #include "storage/log/key_info.h"
 #include "storage/log/key_space_id.h"
 
@@ -99,26 +100,13 @@ struct RangeTombstoneRecord {
   uint64_t removed_count = 0;           // The live entries that the interval had.
 };
 
-// The numbers are stored. Readers accept every number.
-enum class KeyEvent : uint8_t {
-  kNone,  // The annotation only ends a transaction.
-  kWritten,
-  kDeleted,
-  kExpired,
-  kExpiryChanged,
-  kFieldsExpired,
-  kRenamedFrom,
-  kRenamedTo,
-};
-
-// Describes the records of its slot since that slot's previous annotation, for readers of the log.
-// It changes no data.
+// Describes the next records of its slot, for readers of the log. It changes no data.
 struct AnnotationRecord {
   SlotId slot;
-  std::string_view key;
-  KeyEvent event = KeyEvent::kNone;
-  CollectionId collection;  // Nonzero if the key's member records name this collection.
-  bool ends_transaction = false;
+  AnnotationKind kind{};
+  ValueType type{};  // Of the key, if `text` is its name.
+  uint64_t number = 0;
+  std::string_view text{};
 };
 
 // Changes the logged watches of a slot, and no data. The server defines the payload.

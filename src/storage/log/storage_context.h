@@ -54,6 +54,8 @@ struct StorageContext {
   bool is_compaction_lagging = false;
   // Set once ClusterView::IsFormatLevel5Enabled. Until then, nothing of that level is written.
   bool is_format_level_5_enabled = false;
+  // Set while an archive runs. The primary then logs annotations for the archive's readers.
+  bool is_log_annotated = false;
   // Flushes, merges and compactions. Its weight follows their backlog.
   SchedulingGroup background_group{};
   // Restores damaged data from other copies. If null, damage stops the copy.

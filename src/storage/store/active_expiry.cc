@@ -57,7 +57,8 @@ Duration ActiveExpiry::RunStep() {
   writer_.UpdateTime();
   size_t deleted_count = 0;
   const bool needs_names =
-      core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames();
+      core_.context.is_log_annotated ||
+      (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames());
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
         if (core_.sources.IsFollowing(slot) && !info.IsTemporaryKey()) return;
@@ -107,18 +108,25 @@ bool ActiveExpiry::SweepFloors() {
 
 bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
   if (std::exchange(sweep_.slot, slot) != slot) sweep_.cursor = 0;
-  bool has_locked_key = false;
+  bool has_remaining_key = false;
   const auto visit = [&](SlotId /*slot*/, const KeyDigest& digest, const KeyInfo& info) {
     // An overlay entry replaces the key, and precedes the removal of the floor in the log.
     const bool is_due = core_.expiry_state.IsBelowFloor(slot, info.expiry) &&
                         writer_.overlay().FindEntry(slot, digest) == nullptr;
-    if (is_due && !DeleteIfUnused(slot, digest, info)) has_locked_key = true;
+    // No deadline tells an archive's readers that such a key has expired.
+    if (is_due && core_.context.is_log_annotated && !info.IsTemporaryKey()) {
+      unnamed_keys_.emplace_back(slot, digest);
+      has_remaining_key = true;
+      budget = 0;
+    } else if (is_due && !DeleteIfUnused(slot, digest, info)) {
+      has_remaining_key = true;
+    }
     budget -= std::min(budget, is_due ? kSweptKeyCost : 1);
   };
   while (budget > 0) {
     const std::optional<uint32_t> next_cursor =
         core_.keys->Scan(slot, sweep_.cursor, kSweepPageKeyCount, visit);
-    if (has_locked_key) return false;
+    if (has_remaining_key) return false;
     sweep_.cursor = next_cursor.value_or(0);
     if (!next_cursor) return true;
   }
@@ -174,6 +182,8 @@ Task<Status> ActiveExpiry::DeleteAfterReadingName(SlotId slot, KeyDigest digest)
   if (info && IsKeyDue(*info, writer_.time())) {
     if (transactions_.IsAliveForScript(slot, GetDeadline(info->expiry))) co_return {};
     DeleteIfUnused(slot, digest, *info, name);
+  } else if (info && core_.expiry_state.IsBelowFloor(slot, info->expiry)) {
+    DeleteIfUnused(slot, digest, *info, name);
   } else if (info && name && !info->field_deadlines.empty()) {
     due_hashes_.push_back({slot, std::move(*name)});
     hash_found_.NotifyAll();
@@ -190,6 +200,12 @@ bool ActiveExpiry::DeleteIfUnused(SlotId slot, const KeyDigest& digest, const Ke
     return false;
   }
   writes_.Clear();
+  if (core_.context.is_log_annotated) {
+    writes_.AddAnnotation(
+        name && !info.IsTemporaryKey()
+            ? AnnotationRecord{slot, AnnotationKind::kExpired, info.type, 0, *name}
+            : AnnotationRecord{slot, AnnotationKind::kInternal});
+  }
   writes_.AddDelete(slot, digest);
   const LogAddress address = writer_.AddWrites(slot, writes_);
   if (info.IsTemporaryKey()) return true;

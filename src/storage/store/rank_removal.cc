@@ -34,6 +34,9 @@ Task<Status> RemoveRanksByTombstone(Transaction& transaction, range::KeySpace sp
   CO_ASSIGN_OR_RETURN(const auto end, co_await ReadKey(index, space, end_rank));
   // The reads of an aborted transaction are meaningless.
   CO_RETURN_IF_ERROR(transaction.CheckCanCommit());
+  if (space.space_id == KeySpaceId::kByScore) {
+    transaction.DescribeNextWrite(AnnotationKind::kFirstRank, first_rank);
+  }
   transaction.WriteTombstone(space.collection.id, space.space_id, begin, end,
                              end_rank - first_rank);
   co_return {};

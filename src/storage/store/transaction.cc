@@ -7,6 +7,7 @@
 #include "storage/store/applicable_records.h"
 #include "storage/store/paged_string.h"
 #include "storage/store/store_impl.h"
+#include "storage/store/write_annotator.h"
 
 namespace pinkv {
 
@@ -194,6 +195,9 @@ Result<TransactionOutcome> Transaction::Commit(uint64_t clock_round) {
       store_.clock().GetStampState(clock_stamp_) != ShardClock::StampState::kValid) [[unlikely]] {
     status = MakeUnconfirmedClockError();
   }
+  if (status && writes_ && !is_annotated_ && store_.context().is_log_annotated) [[unlikely]] {
+    status = MakeError(ErrorCode::kUnavailable, "the archive started during the request");
+  }
   if (status && writes_) {
     status = store_.resources_.CheckWrite(ClassifyWrites(*writes_, adds_data_),
                                           writes_->records().size());
@@ -321,6 +325,9 @@ std::optional<KeyInfo> Transaction::Find(const Key& key) {
     entry_.is_aborted = has_found_uncertain_key_ = true;
     info.reset();
   }
+  if (is_annotated_ && info && info->collection != CollectionId{}) [[unlikely]] {
+    GetAnnotator().RecordFoundKey(key.name, *info);
+  }
   return info;
 }
 
@@ -371,7 +378,12 @@ Result<bool> Transaction::HasDueFields(const KeyInfo& info) {
   return is_due;
 }
 
+void Transaction::BeginFieldExpiry() {
+  if (is_annotated_) GetAnnotator().SetExpiringFields(true);
+}
+
 void Transaction::RecordFieldExpiry() {
+  if (annotator_) annotator_->SetExpiringFields(false);
   if (observed_writes_ != nullptr) *observed_writes_ = {.has_expired_fields = true};
 }
 
@@ -440,6 +452,10 @@ void Transaction::Put(const Key& key, const KeyInfo& info, std::string_view valu
   }
   PutRecord record = MakePutRecord(entry_.slot, key.name, info, value);
   record.expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, info.expiry);
+  if (annotator_) [[unlikely]] {
+    // It may move the buffer, but writes nothing before a `value` that can point there.
+    annotator_->AnnotatePut(writes, key.name, info);
+  }
   writes.AddPut(record, key.digest);
   RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
@@ -451,6 +467,10 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   const bool was_inline = FitsInEntry(*info);
   PINKV_CHECK(info->field_deadlines.empty() || entry_.is_aborted,
               "SetExpiry requires a key without field deadlines");
+  info->expiry = expiry;
+  if (is_annotated_) [[unlikely]] {
+    GetAnnotator().AnnotateExpiry(PrepareWrite(key.name.size()), key.name, *info);
+  }
   info->expiry = store_.core_.expiry_state.EncodeDeadline(entry_.slot, expiry);
   // A deadline after the year 2109 triples the key's memory.
   adds_data_ |= was_inline && !FitsInEntry(*info);
@@ -458,15 +478,31 @@ void Transaction::SetExpiry(const Key& key, UnixMillis expiry) {
   RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
 
-void Transaction::Delete(const Key& key) {
+void Transaction::RenameCollection(const Key& source, const Key& destination, const KeyInfo& info) {
+  WriteDelete(source, AnnotationKind::kRenamed);
+  Put(destination, info, {});
+}
+
+void Transaction::WriteDelete(const Key& key, AnnotationKind kind) {
+  if (is_annotated_) [[unlikely]] {
+    GetAnnotator().AnnotateDelete(PrepareWrite(key.name.size()), key.name,
+                                  FindState(key.digest).value_or(KeyInfo{}).type, kind);
+  }
   PrepareWrite().AddDelete(entry_.slot, key.digest);
   RecordWrite(ObjectId::ForKey(entry_.slot, key.digest));
 }
 
-void Transaction::Annotate(std::string_view name, KeyEvent event, CollectionId collection,
-                           bool ends_transaction) {
-  RequireFormatLevel5();
-  PrepareWrite(name.size()).AddAnnotation({entry_.slot, name, event, collection, ends_transaction});
+void Transaction::AnnotatorDeleter::operator()(WriteAnnotator* annotator) const {
+  delete annotator;
+}
+
+WriteAnnotator& Transaction::GetAnnotator() {
+  if (!annotator_) annotator_.reset(new WriteAnnotator(entry_.slot));
+  return *annotator_;
+}
+
+void Transaction::RecordMemberDetail(AnnotationKind kind, uint64_t number, std::string_view text) {
+  GetAnnotator().RecordMemberDetail(kind, number, text);
 }
 
 Status Transaction::CheckNotFollowing() const {
@@ -483,7 +519,9 @@ void Transaction::RequireFormatLevel5() {
 }
 
 CollectionId Transaction::CreateCollection() {
-  return {std::max<uint64_t>(runtime().GetRandom(), 1)};
+  const CollectionId collection{std::max<uint64_t>(runtime().GetRandom(), 1)};
+  if (is_annotated_) GetAnnotator().RecordNewCollection(collection);
+  return collection;
 }
 
 CollectionKey Transaction::OpenCollection(CollectionId collection) {
@@ -565,6 +603,7 @@ Task<Status> Transaction::SpillNewCollection(CollectionId collection) {
     staging_reservation_->Release();
   }
   store_.throttle().RecordSpill(spilled->records().size());
+  if (annotator_) annotator_->RecordSpill(collection, store_.GetPendingEnd());
   spill_end_ = writer.AddWrites(entry_.slot, *spilled);
   writer.RecycleWriteSet(std::move(spilled));
   runtime().ReachProbe("store.collection_spilled");
@@ -579,7 +618,7 @@ Status Transaction::MoveFirstRun(CollectionId collection, WriteSet& spilled) {
   spilled.AddPut({entry_.slot, name, ValueType::kString, kAnchorExpiry, collection, {}},
                  anchor.digest);
   writes_->MoveLastRun(spilled);
-  Delete(anchor);
+  WriteDelete(anchor, AnnotationKind::kInternal);
   return {};
 }
 
@@ -643,6 +682,7 @@ void Transaction::Start() {
   is_following_ = store_.core_.sources.IsFollowing(entry_.slot);
   is_time_outdated_ = !store_.is_writing() && store_.core_.keys->CountExpiringKeys() == 0;
   if (!store_.is_writing()) return;
+  is_annotated_ = store_.context().is_log_annotated && entry_.mode == TransactionMode::kReadWrite;
   const ShardClock& clock = store_.clock();
   clock_stamp_ = clock.GetStamp();
   has_agreed_time_ = clock.is_confirmed();
@@ -728,6 +768,8 @@ void Transaction::WriteMember(const T& record, size_t payload_bytes, bool adds_d
   range_index().Stage(record);
   const size_t previous_bytes = writes.records().size();
   writes.AddMemberRecord(record);
+  if (annotator_) [[unlikely]]
+    annotator_->AnnotateMember(writes, previous_bytes, record.collection);
   RecordWrite(ObjectId::ForCollection(entry_.slot, record.collection));
   staged_record_bytes_ += writes.records().size() - previous_bytes;
 }

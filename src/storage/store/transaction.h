@@ -34,6 +34,7 @@ namespace pinkv {
 struct CollectionKey;
 class KeyNameCache;
 class RangeIndex;
+class WriteAnnotator;
 
 inline constexpr uint64_t kMaxKeyBytes = 64 * kKiB;
 inline constexpr uint64_t kMaxValueBytes = 64 * kMiB;
@@ -137,7 +138,8 @@ class Transaction {
   }
   // Unless it is null, `writes` gets the keys and collections that are written from now on.
   void RecordWritesIn(ObservedWrites* writes) { observed_writes_ = writes; }
-  // Declares that the command has so far only removed expired fields.
+  // The removal of expired fields is between these calls, and is all that the command has done.
+  void BeginFieldExpiry();
   void RecordFieldExpiry();
   bool has_effects() const { return !effects_.empty(); }
   std::vector<CommitEffect> TakeEffects() { return std::move(effects_); }
@@ -224,15 +226,14 @@ class Transaction {
   std::optional<std::string_view> ReadCachedValue(const Key& key);
   // After ReadValue has failed with kDataLoss for an inline collection: its member count, if known.
   Task<Result<std::optional<uint64_t>>> ReadLostMemberCount(const Key& key);
-  // Replaces the key without reading it. `value` is empty if info.collection is set.
+  // Replaces the key without reading it. `value` is empty if info.collection is set. Below format
+  // level 5, a key that needs it makes CheckCanCommit and Commit fail with kUnsupportedVersion.
   void Put(const Key& key, const KeyInfo& info, std::string_view value);
   // Both require an existing key, and the first one without field deadlines.
   void SetExpiry(const Key& key, UnixMillis expiry);
-  void Delete(const Key& key);
-  // Logs an AnnotationRecord for the writes so far. Below format level 5, it and a Put that needs
-  // that level make CheckCanCommit and Commit fail with kUnsupportedVersion.
-  void Annotate(std::string_view name, KeyEvent event, CollectionId collection,
-                bool ends_transaction);
+  void Delete(const Key& key) { WriteDelete(key, AnnotationKind::kDeleted); }
+  // Moves the collection of `source`, whose `info` is a result of Find, to another key.
+  void RenameCollection(const Key& source, const Key& destination, const KeyInfo& info);
 
   // An edit that leaves a longer string converts it to a PagedString.
   uint64_t max_unpaged_string_bytes() const;
@@ -251,13 +252,18 @@ class Transaction {
   void WriteScore(CollectionId collection, std::string_view member, std::optional<double> old_score,
                   std::optional<double> new_score);
   // The same for a key space above 1, whose secondary index the caller writes too. It needs format
-  // level 5, as Annotate does.
+  // level 5, as some keys do.
   void WriteEntry(CollectionId collection, KeySpaceId space, std::string_view key, bool existed,
                   std::optional<std::string_view> value);
   // Removes the `key_count` keys in [begin, end) of a key space, and if that is a secondary index,
   // their source entries. Requires RangeIndex::PrefersTombstone.
   void WriteTombstone(CollectionId collection, KeySpaceId space, std::string_view begin,
                       std::optional<std::string_view> end, uint64_t key_count);
+  // Tells an archive's readers what the next of the four calls above means.
+  void DescribeNextWrite(AnnotationKind kind, uint64_t number = 0, std::string_view text = {}) {
+    if (is_annotated_) [[unlikely]]
+      RecordMemberDetail(kind, number, text);
+  }
   // Whether the latest writes are to `collection` and fill a batch.
   bool IsSpillDue(CollectionId collection) const;
   // Whether they are to `collection`, and follow the member writes of an earlier command.
@@ -279,6 +285,11 @@ class Transaction {
  private:
   // Of entry_.now. See ShardClock.
   enum class TimeState : uint8_t { kConfirmed, kProvisional, kUnconfirmed, kRejected };
+
+  // Keeps WriteAnnotator out of this header.
+  struct AnnotatorDeleter {
+    void operator()(WriteAnnotator* annotator) const;
+  };
 
   Status CheckNotAborted() const;
   // Requires IsTooLarge().
@@ -322,6 +333,9 @@ class Transaction {
   void WriteMember(const T& record, size_t payload_bytes, bool adds_data);
   void GrowStagingReservation(size_t payload_bytes);
   void AnnounceWrites();
+  void WriteDelete(const Key& key, AnnotationKind kind);
+  WriteAnnotator& GetAnnotator();
+  void RecordMemberDetail(AnnotationKind kind, uint64_t number, std::string_view text);
   void RecordWrite(ObjectId id) {
     if (observed_writes_ != nullptr) [[unlikely]]
       observed_writes_->objects.insert(id);
@@ -330,7 +344,8 @@ class Transaction {
   StoreImpl& store_;
   TransactionEntry entry_;
   Buffer batch_memory_;
-  std::unique_ptr<WriteSet> writes_;  // Null until the first write.
+  std::unique_ptr<WriteSet> writes_;                             // Null until the first write.
+  std::unique_ptr<WriteAnnotator, AnnotatorDeleter> annotator_;  // Null until it has work.
   std::optional<MemoryReservation> write_reservation_;
   StagingReservation* staging_reservation_ = nullptr;
   uint64_t staged_record_bytes_ = 0;  // Of the member records in `writes_`.
@@ -343,6 +358,7 @@ class Transaction {
   bool has_found_uncertain_key_ = false;
   bool is_following_ = false;
   bool is_from_source_ = false;
+  bool is_annotated_ = false;  // StorageContext::is_log_annotated at the start.
   bool adds_data_ = false;
   bool is_removing_by_copy_ = false;
   // On a replica without expiring keys, whose primary does not refresh the logged time.

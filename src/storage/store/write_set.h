@@ -51,10 +51,15 @@ class WriteSet {
   void AddMemberRecord(const MemberRecord& record);
   void AddMemberRecord(const RangeTombstoneRecord& record);
   // These change no data. Like key records, they must not follow a run that is moved later.
-  void AddAnnotation(const AnnotationRecord& record) { EncodeRecord(record, record.key.size()); }
+  void AddAnnotation(const AnnotationRecord& record) { EncodeRecord(record, record.text.size()); }
   void AddWatchRecord(const WatchRecord& record) { EncodeRecord(record, record.payload.size()); }
   void AddSourcePosition(const SourcePositionRecord& record) {
     EncodeRecord(record, record.position.size());
+  }
+  // Inserts encoded annotations before the last record, a member record that starts at `offset`.
+  // They become a part of its run.
+  void InsertAnnotations(size_t offset, std::string_view annotations) {
+    records_.insert(offset, annotations);
   }
   // Moves the records of the last staged run, which no key record follows, to `destination`.
   void MoveLastRun(WriteSet& destination);

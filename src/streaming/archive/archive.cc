@@ -21,9 +21,7 @@ constexpr Duration kRootCheckInterval = 1s;
 constexpr uint64_t kHeaderReadBytes = 16 * kKiB;
 constexpr size_t kMaxInlineComputationBytes = 64 * kKiB;
 
-bool IsTransient(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
-}
+Error MakeMissingError() { return {ErrorCode::kDataLoss, "it is missing"}; }
 
 std::string_view GetWriterName(ArchiveKind kind) {
   return kind == ArchiveKind::kBackups ? "pinkv backup" : "pinkv archive";
@@ -80,10 +78,7 @@ Task<Result<std::unique_ptr<Archive>>> Archive::OpenOrCreate(Runtime& runtime,
 Task<Result<RootHeader>> Archive::ReadRoot(std::optional<uint64_t> expected_id) {
   const std::string name(kRootName);
   const MonotonicTime start_time = runtime_.Now();
-  const Result<std::string> bytes = co_await RetryRequest<std::string>([&] {
-    return WithTimeout(runtime_, kRequestTimeout,
-                       opened_.store->ReadObject(name, kHeaderReadBytes));
-  });
+  const Result<std::string> bytes = co_await RequestBytes(name, kHeaderReadBytes);
   if (!bytes && bytes.error().code == ErrorCode::kNotFound) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{} holds no archive or backup{}",
                         location_.url,
@@ -173,20 +168,32 @@ Task<Status> Archive::CreateObject(std::string name, std::string_view header,
   co_return stored == *bytes ? Status() : status;
 }
 
-Task<Result<std::string>> Archive::ReadBytes(const std::string& name, uint64_t max_bytes) {
-  Result<std::string> bytes = co_await RetryRequest<std::string>([&] {
+Task<Result<std::string>> Archive::RequestBytes(const std::string& name, uint64_t max_bytes) {
+  co_return co_await RetryRequest<std::string>([&] {
     return WithTimeout(runtime_, kRequestTimeout, opened_.store->ReadObject(name, max_bytes));
   });
+}
+
+Task<Result<std::string>> Archive::ReadBytes(const std::string& name, uint64_t max_bytes) {
+  Result<std::string> bytes = co_await RequestBytes(name, max_bytes);
   if (bytes || bytes.error().code != ErrorCode::kNotFound) co_return bytes;
-  co_return DescribeFailure(name, {ErrorCode::kDataLoss, "it is missing"});
+  co_return DescribeFailure(name, MakeMissingError());
 }
 
 Task<Result<ObjectContent>> Archive::ReadObject(std::string name) {
-  CO_ASSIGN_OR_RETURN(const std::string bytes, co_await ReadBytes(name, kWholeObject));
+  CO_ASSIGN_OR_RETURN(std::optional<ObjectContent> content, co_await FindObject(name));
+  if (!content) co_return DescribeFailure(name, MakeMissingError());
+  co_return std::move(*content);
+}
+
+Task<Result<std::optional<ObjectContent>>> Archive::FindObject(std::string name) {
+  const Result<std::string> bytes = co_await RequestBytes(name, kWholeObject);
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(bytes);
   Result<ObjectContent> content;
-  co_await RunComputation(bytes.size(), [&] { content = OpenObject(GetIdentity(name), bytes); });
+  co_await RunComputation(bytes->size(), [&] { content = OpenObject(GetIdentity(name), *bytes); });
   if (!content) co_return DescribeFailure(name, content.error());
-  co_return content;
+  co_return std::move(*content);
 }
 
 Task<Result<std::string>> Archive::ReadEncodedHeader(std::string name) {

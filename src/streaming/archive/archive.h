@@ -19,6 +19,11 @@ namespace pinkv::archive {
 // For headers, listings and deletions.
 inline constexpr size_t kSmallRequestConcurrency = 16;
 
+// True if the store may answer the same request later.
+inline bool IsTransient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
+
 class Archive {
  public:
   // Fails with kInvalidArgument unless `location` holds an archive, with `expected_id` if given.
@@ -44,6 +49,8 @@ class Archive {
   // Fails with kAlreadyExists if another writer has created `name`, and like CheckRoot.
   Task<Status> WriteObject(std::string name, std::string_view header, std::string_view body = {});
   Task<Result<ObjectContent>> ReadObject(std::string name);
+  // Nullopt if it does not exist.
+  Task<Result<std::optional<ObjectContent>>> FindObject(std::string name);
   template <typename Header>
   Task<Result<Header>> ReadHeader(std::string name) {
     CO_ASSIGN_OR_RETURN(const std::string encoded, co_await ReadEncodedHeader(name));
@@ -79,6 +86,8 @@ class Archive {
   ObjectIdentity GetIdentity(std::string_view name) const;
   template <typename T>
   Task<Result<T>> RetryRequest(std::function<Task<Result<T>>()> request);
+  // Fails with kNotFound where ReadBytes fails with kDataLoss.
+  Task<Result<std::string>> RequestBytes(const std::string& name, uint64_t max_bytes);
   Task<Result<std::string>> ReadBytes(const std::string& name, uint64_t max_bytes);
   Task<Result<std::string>> ReadEncodedHeader(std::string name);
   // Calls `function`, which processes `byte_count` bytes, on a worker thread unless they are few.

@@ -3,7 +3,7 @@
 
 #include "cluster/migration/backup_service.h"
 #include "storage/store/manifest.h"
-#include "streaming/archive/timeline.h"
+#include "streaming/archive/scratch_store.h"
 
 namespace pinkv::archive {
 
@@ -13,18 +13,11 @@ namespace pinkv::archive {
 Task<Result<CheckpointParts>> ConvertCheckpoint(StorageContext& source, CheckpointParts contents,
                                                 const SlotSet& slots, StorageContext& target);
 
-struct ScratchOptions {
-  std::string directory;  // Must not exist. The caller removes it.
-  uint64_t cache_bytes = 64 * kMiB;
-};
-
 // Downloads the plan's snapshot into the scratch directory, replays its log there, and converts the
 // result into durable files in target.files. Needs free space for two instances of the data, and
 // memory for its indexes, which it releases before it returns.
 Task<Result<RestoreFiles>> BuildRestoreFiles(Archive& archive, RestorePlan plan,
                                              ScratchOptions scratch, StorageContext& target,
                                              TransferProgress& progress);
-
-uint64_t CountSlotBytes(const SnapshotBody& snapshot, const SlotSet& slots);
 
 }  // namespace pinkv::archive

@@ -236,7 +236,8 @@ Task<> ReaderRegistration::Renew() {
       fmt::format("{}{}.{}.{:016x}", kReadersDirectory,
                   runtime.GetUnixTime() + kRegistrationLifetime / 1ms, time_, runtime.GetRandom());
   if (const Status status = co_await archive_.WriteObject(name, {})) {
-    names_.push_back(name);
+    // After a failure they expire.
+    (void)co_await archive_.DeleteObjects(std::exchange(names_, {name}));
   } else {
     LogWarning("retention may delete objects before they are read: {}", status.error());
   }

@@ -35,13 +35,16 @@ class ReaderRegistration {
 
   Task<> Register();
   Task<> Unregister();
+  // For a reader that follows the log. It takes effect at the next renewal.
+  void set_time(UnixMillis time) { time_ = time; }
+  // Runs by itself every ten minutes.
+  Task<> Renew();
 
  private:
-  Task<> Renew();
   Task<> RenewPeriodically();
 
   Archive& archive_;
-  const UnixMillis time_;
+  UnixMillis time_;
   std::vector<std::string> names_;
   TaskScope scope_;
 };

@@ -71,11 +71,13 @@ Task<> Archiver::UpdateRolesOn(Notifier& changed) {
 // It needs nothing from etcd but the last view, so a node that is cut off from etcd goes on.
 void Archiver::UpdateRoles() {
   const std::optional<ClusterRecord>& cluster = context_.cluster.view()->cluster;
+  Store& store = context_.store;
+  const std::optional<CursorState> cursor = FindCursorState(store);
+  store.context().is_log_annotated =
+      cursor || (cluster && cluster->archive && cluster->archive->is_running);
   if (!cluster || !cluster->archive) return;
   const ArchiveSettings& settings = *cluster->archive;
-  Store& store = context_.store;
   const bool is_usable = store.state() == StoreState::kComplete && !store.failure();
-  const std::optional<CursorState> cursor = FindCursorState(store);
 
   const bool uploads = is_usable && settings.is_running && cursor &&
                        cursor->archive_id == settings.archive_id &&

@@ -53,6 +53,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   DefineBackupSubcommands(registry);
   DefineArchiveSubcommands(registry);
   DefineImportSubcommands(registry);
+  DefineFeedSubcommands(registry);
   AddPathChecks(application);
   AddPathChecks(node_flag_parser);
 

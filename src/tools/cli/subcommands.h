@@ -19,5 +19,7 @@ void DefineBackupSubcommands(CommandRegistry& registry);
 void DefineArchiveSubcommands(CommandRegistry& registry);
 // import
 void DefineImportSubcommands(CommandRegistry& registry);
+// changes, export
+void DefineFeedSubcommands(CommandRegistry& registry);
 
 }  // namespace pinkv

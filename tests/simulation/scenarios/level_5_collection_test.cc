@@ -25,9 +25,10 @@ class CollectionScenario : public Scenario {
     }
   }
 
-  void Write() {
+  void Write(bool is_annotated = false) {
     const ShardId owner = GetOwner();
     SimulatedNode& node = GetPrimaryNode(owner);
+    node.FindCopy(owner)->store.context().is_log_annotated = is_annotated;
     const Status status = simulation().RunTask(
         node.machine(), model_.WriteRandomChanges(node.FindCopy(owner)->store, 50));
     PINKV_CHECK(status, "{}", status.error());
@@ -66,7 +67,7 @@ TEST_P(Level5CollectionScenario, MigratesWithItsLaterWritesAndAnnotations) {
   scenario.RequestMigration();
   scenario.RunUntilProbe("migration.copying", [](SimulatedNode&) {});
   // The exported checkpoint is leased by now, so this write reaches the target through its log.
-  scenario.Write();
+  scenario.Write(/*is_annotated=*/true);
   std::string target_log;
   scenario.RunUntilProbe("migration.activating", [&](SimulatedNode& node) {
     const RecordLog& log = node.FindCopy(target)->store.log();
@@ -76,8 +77,8 @@ TEST_P(Level5CollectionScenario, MigratesWithItsLaterWritesAndAnnotations) {
     }
   });
   std::string annotation;
-  AppendRecord(annotation, AnnotationRecord{scenario.slot(), scenario.key, KeyEvent::kWritten,
-                                            CollectionModel::kCollection, true});
+  AppendRecord(annotation, AnnotationRecord{scenario.slot(), AnnotationKind::kMembersOfKey,
+                                            GetParam(), 0, scenario.key});
   EXPECT_TRUE(target_log.contains(annotation));
   scenario.WaitUntil("the slot has migrated", [&] { return scenario.GetOwner() == target; });
 

@@ -44,9 +44,9 @@ TEST(Level5RecordTest, EncodingIsStableAndRejectsEveryTruncation) {
        "09 01 0201 0900000000000000 01 0161 0162 ac02"},
       {RangeTombstoneRecord{kSlot, kCollection, KeySpaceId{4}, "", std::nullopt, 1},
        "09 00 0201 0900000000000000 04 00 01"},
-      {AnnotationRecord{kSlot, "k", KeyEvent::kExpired, kCollection, true},
-       "0a 09 0201 03 0900000000000000 016b"},
-      {AnnotationRecord{.slot = kSlot, .event = KeyEvent{200}}, "0a 00 0201 c8 00"},
+      {AnnotationRecord{kSlot, AnnotationKind::kMembersOfKey, ValueType::kList, 300, "k"},
+       "0a 00 0201 06 04 ac02 016b"},
+      {AnnotationRecord{kSlot, AnnotationKind{200}}, "0a 00 0201 c8 00 00 00"},
       {WatchRecord{kSlot, "p"}, "0b 00 0201 0170"}};
   for (const auto& [record, hex] : cases) {
     SCOPED_TRACE(hex);

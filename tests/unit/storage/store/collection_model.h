@@ -35,9 +35,9 @@ class CollectionModel {
     const Key key = PrepareKey(store, slot(), name_);
     Transaction transaction(store, slot(), {&key, 1});
     CO_RETURN_IF_ERROR(co_await transaction.Begin());
+    transaction.Find(key);  // An annotation names a key that the transaction has found.
     WriteChanges(transaction, count, content_);
     transaction.Put(key, info_, {});
-    transaction.Annotate(name_, KeyEvent::kWritten, info_.collection, /*ends_transaction=*/true);
     CO_RETURN_IF_ERROR(transaction.Commit());
     co_return {};
   }

@@ -29,10 +29,6 @@ TEST(Level5Test, ClosedGateRefusesEveryNewEncoding) {
   for (const KeyInfo& info : {KeyInfo{.type = ValueType::kList}, kHashWithDeadlines}) {
     EXPECT_EQ(PutKey(fixture, "key", info).error().code, ErrorCode::kUnsupportedVersion);
   }
-  KeyTransaction writer(fixture.store(), "key");
-  ASSERT_TRUE(writer->TryBegin());
-  writer->Annotate("key", KeyEvent::kWritten, {}, /*ends_transaction=*/true);
-  EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnsupportedVersion);
   EXPECT_EQ(fixture.store().GetPendingEnd(), end);
 }
 
@@ -111,6 +107,7 @@ TEST(Level5Test, DigestCoversFieldDeadlines) {
 TEST(Level5Test, AnnotationsChangeNoDataOnAnyCopy) {
   StorePair pair;
   pair.primary().EnableFormatLevel5();
+  pair.primary().store().context().is_log_annotated = true;
   KeyWatch watch(pair.replica().store());
   ASSERT_TRUE(watch.Add(ComputeSlot("{a}other"),
                         PrepareKey(pair.replica().store(), ComputeSlot("{a}other"), "{a}other")));
@@ -118,9 +115,10 @@ TEST(Level5Test, AnnotationsChangeNoDataOnAnyCopy) {
   for (int index = 0; index < 100; ++index) {
     KeyTransaction writer(pair.primary().store(), fmt::format("{{a}}{}", index));
     ASSERT_TRUE(writer->TryBegin());
-    writer->Annotate("{a}other", KeyEvent::kDeleted, CollectionId{5}, /*ends_transaction=*/false);
+    writer->Put(writer.key, {}, "");
+    writer->SetExpiry(writer.key, kHashWithDeadlines.field_deadlines.earliest);
+    writer->Delete(writer.key);
     writer->Put(writer.key, kHashWithDeadlines, "");
-    writer->Annotate(writer.name, KeyEvent::kWritten, {}, /*ends_transaction=*/true);
     ASSERT_TRUE(writer->Commit());
   }
   pair.ReplicateAndApply();
@@ -133,6 +131,17 @@ TEST(Level5Test, AnnotationsChangeNoDataOnAnyCopy) {
   const auto [primary_digest, replica_digest] = pair.ComputeDigests();
   EXPECT_EQ(primary_digest, replica_digest);
   EXPECT_EQ(primary_digest.key_count, 100);
+}
+
+TEST(Level5Test, WriteThatBeganWithoutAnnotationsFailsOnceTheyAreRequired) {
+  StoreFixture fixture;
+  fixture.EnableFormatLevel5();
+  KeyTransaction writer(fixture.store(), "key");
+  ASSERT_TRUE(writer->TryBegin());
+  writer->Put(writer.key, {}, "");
+  writer->Delete(writer.key);
+  fixture.store().context().is_log_annotated = true;
+  EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnavailable);
 }
 
 TEST(Level5Test, RangeTombstoneInASourceSpaceIsNeverSkipped) {

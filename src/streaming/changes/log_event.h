@@ -1,0 +1,27 @@
+// One step of some slots through a shard's archived log.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "streaming/changes/cursor.h"
+
+namespace pinkv::changes {
+
+struct SlotReset {
+  SlotSet slots;
+  ResetCause cause = ResetCause::kGap;
+};
+
+// An event with `records` has no other content. One without any content only passes time.
+struct LogEvent {
+  ShardId shard;
+  archive::LogPoint end;  // With `shard`, the track of `slots` after this event.
+  const SlotSet* slots = nullptr;
+  // One batch: whole transactions, also of other slots, which end at the address of `end`.
+  std::string_view records{};
+  SlotSet flushed_slots{};  // All their keys are deleted.
+  std::optional<SlotReset> reset{};
+};
+
+}  // namespace pinkv::changes

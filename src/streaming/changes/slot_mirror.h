@@ -1,0 +1,44 @@
+// A local copy of some slots of an archive, whose keys it reports as changes.
+//
+// Nothing expires in it, so it has the keys whose deletion the log does not have yet.
+#pragma once
+
+#include <memory>
+
+#include "streaming/archive/scratch_store.h"
+#include "streaming/changes/change.h"
+#include "streaming/changes/log_event.h"
+
+namespace pinkv::changes {
+
+// One method runs at a time. It needs disk space for its slots, and memory for their indexes.
+class SlotMirror {
+ public:
+  // On a node, pass its `node_space`. See ScratchStore::Open.
+  static Task<Result<std::unique_ptr<SlotMirror>>> Open(
+      archive::Archive& archive, BackgroundScheduler& scheduler, archive::ScratchOptions options,
+      uint64_t segment_size_bytes = StoreOptions{}.segment_size_bytes,
+      DiskSpaceManager* node_space = nullptr);
+
+  // Gives plan.slots their state at plan.time. Fails with kDataLoss if some are lost slots then.
+  Task<Status> LoadSlots(archive::RestorePlan plan);
+  // Applies the records and the flush of an event. Call it within scratch().RunUntilFailure.
+  Task<Status> ApplyEvent(const LogEvent& event);
+  archive::ScratchStore& scratch() { return *scratch_; }
+
+  // Both report a key as a kSet, or as a kCreate with its fill, and fail with kDataLoss at a lost
+  // key. A stream gets a temporary entry for each pending entry that lacks one.
+  Task<Status> ScanSlots(SlotSet slots, ChangeSink& sink);
+  // Reports an absent key as a kDelete.
+  Task<Status> ReadKey(std::string name, ChangeSink& sink);
+
+ private:
+  SlotMirror(archive::Archive& archive, std::unique_ptr<archive::ScratchStore> scratch)
+      : archive_(archive), scratch_(std::move(scratch)) {}
+
+  archive::Archive& archive_;
+  std::unique_ptr<archive::ScratchStore> scratch_;
+  std::string selected_records_;
+};
+
+}  // namespace pinkv::changes
