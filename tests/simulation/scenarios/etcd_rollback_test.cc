@@ -142,6 +142,36 @@ TEST(EtcdRollbackScenario, ReplicaThatLoggedLaterChangesReportsTheRollback) {
   EXPECT_THAT(scenario.GetView().rollback_report.value_or(""), HasSubstr("its log shows"));
 }
 
+// No copy restarts, so no survey of promises finds the evidence first.
+TEST(EtcdRollbackScenario, CandidateReportsTheLaterChangesThatAMemberHasLogged) {
+  RollbackScenario scenario("two paused replicas");
+  SimulatedNode& replaced = *scenario.replicas[0];
+  SimulatedNode& cut_off = *scenario.replicas[1];
+  SimulatedNetwork& network = scenario.simulation().network();
+  network.IsolateHost(replaced.name());
+  for (const SimulatedNode* node : scenario.replicas) {
+    scenario.metadata().SetReachable(node->machine(), false);
+  }
+  scenario.BackUpEtcd();
+  scenario.CallNode(*scenario.primary,
+                    {"replace-node", replaced.name(), scenario.spares[0]->name()});
+  scenario.WaitForVoter(*scenario.spares[0]);
+  scenario.WaitForVoter(replaced, false);
+  scenario.RunFor(1s);
+  network.IsolateHost(cut_off.name());
+  ASSERT_EQ(scenario.CallPrimary({"SET", "cart", "new"}), R"("OK")");
+
+  for (SimulatedNode* spare : scenario.spares) spare->Crash();
+  scenario.primary->Crash();
+  scenario.RestoreEtcd();
+  network.HealLinks();
+  for (const SimulatedNode* node : scenario.replicas) {
+    scenario.metadata().SetReachable(node->machine(), true);
+  }
+  EXPECT_FALSE(scenario.RunUntilPrimaryServes(scenario.replicas, 30s));
+  EXPECT_THAT(scenario.GetView().rollback_report.value_or(""), HasSubstr("its log shows"));
+}
+
 // etcd lacks only the last change, as if its swap had failed, so no copy has evidence.
 TEST(EtcdRollbackScenario, ElectionSealsTheVotersOfALoggedChangeThatEtcdLacks) {
   RollbackScenario scenario("lost promotion");
