@@ -9,6 +9,12 @@ add_executable(simulated_scale simulated_scale.cc)
 target_link_libraries(simulated_scale PRIVATE simulated_cluster)
 add_test(NAME Simulator.ZoneFailsOverInTime COMMAND simulated_scale --nodes 45)
 
+add_executable(simulated_moves simulated_moves.cc)
+target_link_libraries(simulated_moves PRIVATE simulated_cluster)
+add_test(NAME Simulator.ThrottledMovesDelayNoWriteBy100Ms
+    COMMAND simulated_moves migration sync repair --shards 4 --shard-size 40MB --segment-size 4MiB
+        --value-size 2000 --rate 1000 --link-megabits 200 --steady-seconds 1)
+
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(simulation_test ${scenario_sources})
 target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)

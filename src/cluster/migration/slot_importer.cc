@@ -22,6 +22,11 @@ bool IsTransient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
 
+// A download fails with kAborted, and a tail whose log is gone with kNotFound.
+bool IsLeaseLost(const Error& error) {
+  return error.code == ErrorCode::kAborted || error.code == ErrorCode::kNotFound;
+}
+
 Task<> SendLeaseUpdate(SourceShard source, PeerAddress copy, UpdateLeaseRequest request) {
   (void)co_await source.CallCopy<Confirmation>(std::move(copy), request);
 }
@@ -112,7 +117,7 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
   }
   const SourceShard source(context_, source_id);
   const Epoch recovery_epoch = source.GetRecord().recovery_epoch;
-  CO_ASSIGN_OR_RETURN(const ExportPlan plan,
+  CO_ASSIGN_OR_RETURN(ExportPlan plan,
                       co_await source.CallPrimary<ExportPlan>(PlanExportRequest{slots}));
   CO_RETURN_IF_ERROR(co_await source.CheckTime());
   // A staged file is reused only if it has every slot of the run.
@@ -120,12 +125,27 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
   if (SlotSet staged = slots & GetStagedSlots(context_); !staged.empty()) {
     slots = std::move(staged);
   }
+  plan.slots = run_size_limit_.SelectSlots(operation, slots);
+  const Status status =
+      co_await ImportRun(operation, source_id, recovery_epoch, plan, exporter_node, progress);
+  if (status) {
+    run_size_limit_.RecordSuccess();
+  } else if (IsLeaseLost(status.error())) {
+    run_size_limit_.RecordRevocation(plan.slots.size());
+  }
+  co_return status;
+}
+
+Task<Status> SlotImporter::ImportRun(OperationId operation, ShardId source_id, Epoch recovery_epoch,
+                                     ExportPlan plan, std::string& exporter_node,
+                                     TransferProgress& progress) {
+  const SourceShard source(context_, source_id);
   if (failed_exporter_count_ > 0) exporter_node.clear();
   CO_ASSIGN_OR_RETURN(const Member member,
                       co_await source.SelectExporter(exporter_node, failed_exporter_count_));
   exporter_node = member.node;
   const PeerAddress exporter = member.GetPeerAddress();
-  const IncomingSlots incoming{ImportId{context_.runtime.GetRandom()}, source_id, slots};
+  const IncomingSlots incoming{ImportId{context_.runtime.GetRandom()}, source_id, plan.slots};
   leased_run_ = incoming;
 
   const MonotonicTime start_time = context_.runtime.Now();
@@ -144,7 +164,7 @@ Task<Status> SlotImporter::Import(OperationId operation, ShardId source_id, Slot
   CO_RETURN_IF_ERROR(co_await Activate(decision));
   ReleaseLease(incoming);
   LogInfo("{}: imported slots {} from {}: the files in {} ms, and {} bytes of log in {} ms",
-          context_.GetName(), slots.ToString(), member.node, (import_time - start_time) / 1ms,
+          context_.GetName(), plan.slots.ToString(), member.node, (import_time - start_time) / 1ms,
           tail.committed_address() - *cut, (context_.runtime.Now() - import_time) / 1ms);
   co_return {};
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/migration/import_staging.h"
+#include "cluster/migration/run_size_limit.h"
 #include "cluster/migration/tail_receiver.h"
 
 namespace pinkv {
@@ -28,6 +29,9 @@ class SlotImporter {
   Task<Status> ResolvePendingImport();
 
  private:
+  // Moves all slots of `plan`.
+  Task<Status> ImportRun(OperationId operation, ShardId source_id, Epoch recovery_epoch,
+                         ExportPlan plan, std::string& exporter_node, TransferProgress& progress);
   // Returns the source's address at which the imported files end.
   Task<Result<LogAddress>> ImportFiles(IncomingSlots incoming, LogAddress minimum_cut,
                                        PeerAddress exporter, TransferProgress& progress);
@@ -51,6 +55,7 @@ class SlotImporter {
   std::optional<IncomingSlots> leased_run_;
   // Consecutive runs whose exporter delivered nothing.
   size_t failed_exporter_count_ = 0;
+  RunSizeLimit run_size_limit_;
   TaskScope scope_;
 };
 

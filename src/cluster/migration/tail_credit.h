@@ -2,6 +2,7 @@
 // writes commit behind them. Pure. See journal/planned-moves.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -29,6 +30,8 @@ class TailCredit {
   void RecordAppend(uint64_t byte_count, LogAddress address);
   // True if the next append must wait for the commit of the earlier ones.
   bool IsExhausted() const;
+  // What a commit may carry at present.
+  uint64_t GetRoundBytes() const { return std::max(window_bytes_, uncommitted_bytes_); }
   // All appends are committed. `wait_time` is absent if nothing has waited for that.
   void RecordCommit(std::optional<Duration> wait_time);
 

@@ -4,6 +4,8 @@ namespace pinkv {
 
 // A smaller message is quick to append, and may be one for which a handoff waits.
 constexpr size_t kMinYieldedBytes = 32 * kKiB;
+// The receive window for a backlog exceeds the credit by this much.
+constexpr size_t kWindowMarginBytes = 128 * kKiB;
 // Bounds how long a target without etcd goes on with a migration that may have been cancelled.
 constexpr Duration kMaxConfirmationAge = 1s;
 // Then the run ends, so that `status` shows the cause and the source's lease is released.
@@ -28,7 +30,8 @@ Task<Status> TailReceiver::CatchUp(PeerAddress exporter) {
   CO_ASSIGN_OR_RETURN(
       const auto connection,
       co_await OpenStream(std::move(exporter), CatchUpRequest{incoming_.slots, address_}));
-  CO_RETURN_IF_ERROR(co_await Race(context_.runtime, ReceiveRecords(*connection),
+  CO_RETURN_IF_ERROR(co_await Race(context_.runtime,
+                                   ReceiveRecords(*connection, /*limits_window=*/true),
                                    WatchStream(*connection, [] { return false; })));
   co_return {};
 }
@@ -90,9 +93,11 @@ Task<Result<std::unique_ptr<PeerConnection>>> TailReceiver::OpenStream(PeerAddre
   co_return connection;
 }
 
-Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connection) {
+Task<Result<TailMessage>> TailReceiver::ReceiveRecords(PeerConnection& connection,
+                                                       bool limits_window) {
   Store& store = context_.store;
   while (true) {
+    if (limits_window) connection.LimitReceiveWindow(credit_.GetRoundBytes() + kWindowMarginBytes);
     is_receiving_ = true;
     CO_ASSIGN_OR_RETURN(const TailMessage message, co_await connection.Receive<TailMessage>());
     is_receiving_ = false;
@@ -141,7 +146,8 @@ Task<Status> TailReceiver::WaitForCredit() {
 Task<Result<TailMessage>> TailReceiver::AnswerRounds(PeerConnection& connection) {
   std::optional<MonotonicTime> confirmation_time;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const TailMessage message, co_await ReceiveRecords(connection));
+    CO_ASSIGN_OR_RETURN(const TailMessage message,
+                        co_await ReceiveRecords(connection, /*limits_window=*/false));
     const auto* commit = std::get_if<CommitTail>(&message);
     if (commit == nullptr) co_return message;
     // The view may lag. A stream belongs to one epoch, which began before this read. The round that

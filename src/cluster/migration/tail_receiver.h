@@ -38,8 +38,9 @@ class TailReceiver {
   Task<Status> CheckTimes();
   Task<Result<std::unique_ptr<PeerConnection>>> OpenStream(PeerAddress copy,
                                                            MigrationRequest request);
-  // Appends records until another kind of message arrives, and returns that.
-  Task<Result<TailMessage>> ReceiveRecords(PeerConnection& connection);
+  // Appends records until another kind of message arrives, and returns that. A backlog needs
+  // `limits_window`, or its sender would fill its link whenever the socket buffers have room.
+  Task<Result<TailMessage>> ReceiveRecords(PeerConnection& connection, bool limits_window);
   // Meanwhile nothing is received, so TCP's window passes the lack of credit on to the sender.
   Task<Status> WaitForCredit();
   Task<Result<TailMessage>> AnswerRounds(PeerConnection& connection);

@@ -19,8 +19,6 @@ constexpr uint64_t kMaxDelayedBytes = 192 * kKiB;
 constexpr Duration kReadingDuration = 100ms;
 // A stream that is busier than this needs no heartbeat.
 constexpr Duration kMinHeartbeatDelay = 10ms;
-// A replica that lags by less gets the rest at once.
-constexpr uint64_t kMinPacedLagBytes = 512 * kKiB;
 constexpr size_t kPacedChunkBytes = 128 * kKiB;
 
 }  // namespace
@@ -249,7 +247,7 @@ MonotonicTime LogSender::GetDelayEnd(const StreamAppend& sent, LogAddress sent_a
 
 // Sent at once, the backlog of a returning learner would fill the link that commits need.
 bool LogSender::IsCatchUpPaced(LogAddress sent_address) const {
-  return store_.log().end().address - sent_address > kMinPacedLagBytes &&
+  return store_.log().end().address - sent_address > kPacedChunkBytes &&
          !primary_.quorum.counted_voters().contains(replica_.copy) &&
          primary_.quorum.HasConnectedVoter();
 }

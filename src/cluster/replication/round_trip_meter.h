@@ -24,7 +24,8 @@ class RoundTripMeter {
   }
 
   // Only a message that clients wait for is reported, so an idle shard slows nothing. Nobody waited
-  // beyond `max_round_trip`, so the excess counts at neither end. Returns what it has reported.
+  // for one that took clearly longer than `max_round_trip`, so it is not echoed either. A shortened
+  // sample would hide the queue that the node's other streams see. Returns what it has reported.
   std::optional<Duration> RecordTimestamps(const StreamTimestamps& timestamps,
                                            bool has_waiting_clients,
                                            Duration max_round_trip = kPeerTimeout) {
@@ -34,18 +35,22 @@ class RoundTripMeter {
     const Duration round_trip = std::chrono::microseconds(now - *timestamps.echoed_time);
     // A longer one means that a process was paused.
     if (round_trip >= kPeerTimeout) return std::nullopt;
-    const Duration reported = std::min(round_trip, max_round_trip);
-    *peer_offset_ += static_cast<uint32_t>((round_trip - reported) / 1us);
-    if (const auto queues =
-            queue_estimator_.RecordSample(runtime_.Now(), {reported, now - timestamps.send_time})) {
+    if (round_trip > max_round_trip + kMaxRoundTripExcess) {
+      peer_offset_.reset();
+      return std::nullopt;
+    }
+    if (const auto queues = queue_estimator_.RecordSample(
+            runtime_.Now(), {round_trip, now - timestamps.send_time})) {
       scheduler_.ReportQueueDelay(LinkDirection::kIncoming, queues->incoming_delay);
       scheduler_.ReportQueueDelay(LinkDirection::kOutgoing, queues->outgoing_delay);
     }
-    scheduler_.ReportRoundTrip(runtime_, reported);
-    return reported;
+    scheduler_.ReportRoundTrip(runtime_, round_trip);
+    return round_trip;
   }
 
  private:
+  static constexpr Duration kMaxRoundTripExcess = 1ms;
+
   uint32_t ReadClock() const {
     return static_cast<uint32_t>((runtime_.Now() - MonotonicTime{}) / 1us);
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "runtime/pacing/measured_read.h"
 
 namespace pinkv::transfer {
 
@@ -53,10 +54,8 @@ std::span<const Chunk> VerifyChunks(std::span<const Chunk> chunks, std::string_v
 
 Task<Result<Buffer>> ReadChunks(FileRegistry& files, const DataFile& file,
                                 std::span<const Chunk> chunks) {
-  const MonotonicTime start_time = files.runtime().Now();
-  Result<Buffer> bytes = co_await file.file().Read(chunks.front().offset, CountBytes(chunks));
-  files.scheduler().ReportReadLatency(files.runtime(), files.runtime().Now() - start_time);
-  co_return bytes;
+  return MeasureRead(files.scheduler(), files.runtime(),
+                     file.file().Read(chunks.front().offset, CountBytes(chunks)));
 }
 
 Task<Result<Buffer>> ReadVerifiedChunks(FileRegistry& files, const DataFile& file,

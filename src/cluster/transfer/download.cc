@@ -198,8 +198,9 @@ class Download {
     }
     co_await runtime_.file_system().WaitForCancelledOperations();
     const auto reuse_file = [&](size_t index) -> Task<Status> {
-      const std::optional<StagedFile> staged = matcher.TakeMatch(offer_.files[index]);
+      std::optional<StagedFile> staged = matcher.TakeMatch(offer_.files[index]);
       if (!staged) co_return {};
+      if (IsMigration(request_)) OmitSlots(*staged, offer_.files[index].dropped_slots);
       const Status status = co_await ReuseStagedFile(index, *staged);
       if (status || status.error().code != ErrorCode::kCorruption) co_return status;
       staging_.Remove(id_, staged->id);
@@ -218,6 +219,14 @@ class Download {
       progress_.bytes_done += file.writer->verified_bytes();
     }
     co_return co_await staging_.WaitUntilDurable();
+  }
+
+  // An import's files stay staged. A later run of the migration must not take one of them for the
+  // sections that this import drops, or the store would list that file twice.
+  void OmitSlots(StagedFile& staged, const SlotSet& slots) {
+    if ((slots - staged.omitted_slots).empty()) return;
+    staged.omitted_slots = staged.omitted_slots | slots;
+    staging_.Put(id_, staged);
   }
 
   Task<Status> ReuseStagedFile(size_t index, StagedFile staged) {

@@ -16,7 +16,8 @@ namespace pinkv {
 class RateAllocator;
 struct PacingStatistics;
 
-// In order of decreasing priority. Under contention each class gets twice the rate of the next.
+// In order of decreasing priority. Under contention each class gets twice the rate of the next,
+// but the transfers together get half of the disk's rate if the required work leaves that much.
 enum class WorkClass {
   kFlush,   // Checkpoint output. Client writes stall if it falls behind.
   kRepair,  // A transfer that restores a missing copy. It also gets its RepairShare.
@@ -77,7 +78,7 @@ class BackgroundScheduler {
   std::optional<double> GetLogWriteLimit();
   // The record log calls it with the latency of each of its writes.
   void ReportCommitLatency(Runtime& runtime, Duration latency);
-  // Transfers and verifications call it with the latency of each of their reads.
+  // Background work calls it with the latency of each of its reads.
   void ReportReadLatency(Runtime& runtime, Duration latency);
   // Both ends of a log stream call it. A rising round trip slows only the transfers.
   void ReportRoundTrip(Runtime& runtime, Duration round_trip);

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/units.h"
+#include "runtime/pacing/controller_window.h"
 
 namespace pinkv {
 
@@ -19,7 +19,7 @@ class LinkController {
   // The rate starts at twice `min_rate`.
   explicit LinkController(double min_rate) : min_rate_(min_rate), rate_(2 * min_rate) {}
 
-  void RecordBackgroundBytes(double byte_count) { window_bytes_ += byte_count; }
+  void RecordBackgroundBytes(double byte_count) { window_.RecordBackgroundBytes(byte_count); }
   // Of one message that clients wait for.
   void RecordQueueDelay(MonotonicTime now, Duration delay);
   // nullopt while there are no such messages to protect.
@@ -27,23 +27,19 @@ class LinkController {
 
  private:
   // Delays are in seconds, here and below.
-  void FinishWindow(double seconds, double delay);
+  void FinishWindow(double seconds, double delay, double latest_delay);
   void UpdateBaseline(double seconds, double delay, bool is_active);
-  void IncreaseRate(double seconds);
+  void IncreaseRate(double seconds, double relative_delay_rise);
   void DecreaseRate(double delay, double delay_slope, double throughput);
 
   double min_rate_;
   double rate_;
   double congested_rate_ = 0;
+  double utilization_ = 0;  // A moving average of the fraction of the rate that is used.
 
-  std::optional<MonotonicTime> last_sample_time_;
-  MonotonicTime window_start_;
+  ControllerWindow window_;
   std::vector<Duration> window_delays_;
-  double window_bytes_ = 0;
-
-  // These describe the last finished window.
-  double previous_delay_ = 0;
-  double previous_throughput_ = 0;
+  double previous_delay_ = 0;  // Of the last finished window.
   // Windows that start within this time have messages from before the last decrease.
   double lag_seconds_ = 0;
 

@@ -27,6 +27,9 @@ constexpr std::array<Queue, 7> kQueues = {{
     {"move_upload", WorkClass::kRebalance, 2, LinkDirection::kOutgoing},
 }};
 constexpr std::array kDirections = {LinkDirection::kIncoming, LinkDirection::kOutgoing};
+// Transfers get this much of the disk's rate whatever the weights are, if the required work leaves
+// it. A migration passes through four nodes, and would otherwise stop for the checkpoints of each.
+constexpr double kTransferDiskFraction = 0.5;
 // A waiter notices a higher rate after at most this long.
 constexpr Duration kMaxSleepDuration = 10ms;
 constexpr Duration kMaxRelaySleepDuration = 1s;
@@ -216,8 +219,11 @@ RateAllocator::PerQueue RateAllocator::ComputeQueueRates() const {
   for (const LinkDirection direction : kDirections) {
     const double weight = link_weights.at(GetIndex(direction));
     if (weight == 0) continue;
-    link_rates.at(GetIndex(direction)) = std::min(
-        total_rate * weight / (transfer_weight + local_weight), ComputeLinkLimit(direction));
+    const double disk_share =
+        std::max(total_rate * transfer_weight / (transfer_weight + local_weight),
+                 std::min(kTransferDiskFraction * total_rate, total_rate - required_rate_));
+    link_rates.at(GetIndex(direction)) =
+        std::min(disk_share * weight / transfer_weight, ComputeLinkLimit(direction));
   }
   const double link_rate_sum = link_rates[0] + link_rates[1];
   const double transfer_share = std::min(link_rate_sum, max_transfer_rate_);
@@ -318,6 +324,7 @@ void RateAllocator::ServeUntil(MonotonicTime now) {
       disk_controller_.RecordBackgroundBytes(byte_count);
       disk_quota_.RecordBackgroundBytes(byte_count);
       if (const auto direction = kQueues[index].direction) {
+        disk_controller_.RecordTransfer(now);
         link_controllers_.at(GetIndex(*direction)).RecordBackgroundBytes(byte_count);
         if (kQueues[index].work_class == WorkClass::kRepair) {
           repair_share_.RecordBytes(now, byte_count, GetIndex(*direction));

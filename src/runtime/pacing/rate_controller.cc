@@ -26,8 +26,6 @@ const Sensitivity& SelectSensitivity(bool is_noisy) {
   return is_noisy ? kNoisySensitivity : kSteadySensitivity;
 }
 
-constexpr Duration kIdleTimeout = 500ms;
-
 constexpr double kMaxLatencyRatio = 1.5;
 constexpr double kStallSeconds = 0.02;
 constexpr Duration kNoiseDurationAfterStall = 30s;
@@ -37,12 +35,16 @@ constexpr size_t kWindowsPerOutlier = 12;
 constexpr double kDrainingRatio = 0.9;
 
 constexpr double kDecreaseRatio = 0.88;
-// A rate is known to be safe only if this fraction of it is used.
-constexpr double kMinUtilization = 0.7;
-// An increase is a fraction of the distance from the congested rate.
-constexpr double kGainBelowCongestedRate = 0.08;
-constexpr double kGainAboveCongestedRate = 0.25;
+// Fractions of the rate, per window.
+constexpr GrowthGains kGains{.below_congested_rate = 0.08, .above_congested_rate = 0.25};
 constexpr double kMaxIncrease = 0.12;
+// The congested rate may be minutes old, or from noise, whereas a limit congests at the same rate
+// again. So a transfer's rate grows by at least this fraction per second, until congestion has
+// begun between these multiples of the congested rate. See journal/move-pacing.md.
+constexpr double kMinUnconfirmedGrowth = 0.6;
+constexpr double kMinConfirmingRatio = 0.95;
+constexpr double kMaxConfirmingRatio = 1.5;
+constexpr Duration kTransferIdleTimeout = 2s;
 // Per window without background work.
 constexpr double kUnusedRateDecay = 0.99;
 
@@ -61,12 +63,13 @@ RateController::RateController(double min_rate, Duration latency_tolerance)
       pace_before_congestion_(pace_) {}
 
 double RateController::GetRate(MonotonicTime now) const {
-  if (IsIdle(now)) return kMaxRate;
+  if (window_.IsIdle(now)) return kMaxRate;
   return probe_ ? kProbeFractionOfMinRate * min_rate_ : pace_.rate;
 }
 
-bool RateController::IsIdle(MonotonicTime now) const {
-  return !last_sample_time_ || now - *last_sample_time_ > kIdleTimeout;
+void RateController::RecordTransfer(MonotonicTime now) {
+  if (now >= transfer_end_) pace_.is_confirmed = pace_before_congestion_.is_confirmed = false;
+  transfer_end_ = now + kTransferIdleTimeout;
 }
 
 void RateController::RecordBaseline(double latency) {
@@ -82,42 +85,36 @@ void RateController::RecordBaseline(double latency) {
 }
 
 void RateController::RecordLatency(MonotonicTime now, Duration latency) {
-  const bool was_idle = IsIdle(now - latency);
-  last_sample_time_ = now;
-  if (was_idle) {
-    // This sample competed with unpaced work, so it says nothing about the pacing rate.
+  if (!window_.RecordSample(now, latency)) {
     // An interrupted probe counts, or bursts shorter than a probe would each start another one.
     if (probe_) windows_since_baseline_ = 0;
     probe_.reset();
     consecutive_slow_window_count_ = 0;
-    throughput_ = kMaxRate;
-    window_ = {.start = now};
+    window_.SetThroughput(kMaxRate);
+    window_sums_ = {};
     return;
   }
 
   const double seconds = ToFractionalSeconds(latency);
-  window_.latency_sum += seconds;
-  window_.squared_latency_sum += seconds * seconds;
-  if (now - window_.start < SelectSensitivity(is_noisy_).window_duration) return;
+  window_sums_.latencies += seconds;
+  window_sums_.squared_latencies += seconds * seconds;
+  const MonotonicTime window_start = window_.start_time();
+  if (now - window_start < SelectSensitivity(is_noisy_).window_duration) return;
   // Each sample is weighted by its length, like the number of requests that arrive during it.
-  const double mean_latency =
-      window_.latency_sum > 0 ? window_.squared_latency_sum / window_.latency_sum : 0;
-  const double throughput = window_.byte_count / ToFractionalSeconds(now - window_.start);
-  recent_throughput_ = std::max(throughput, std::exchange(throughput_, throughput));
+  const LatencySums sums = std::exchange(window_sums_, {});
+  const double mean_latency = sums.latencies > 0 ? sums.squared_latencies / sums.latencies : 0;
+  window_.Finish(now);
   if (probe_) {
-    FinishProbeWindow(mean_latency);
+    FinishProbeWindow(window_start, mean_latency);
   } else {
     FinishPacingWindow(now, mean_latency);
   }
   previous_latency_ = mean_latency;
-  window_ = {.start = now};
 }
 
-bool RateController::IsActive() const { return recent_throughput_ > 1.01 * min_rate_; }
-
 void RateController::FinishPacingWindow(MonotonicTime now, double latency) {
-  if (!IsActive()) RecordBaseline(latency);
-  const bool is_slow = latency > latency_limit_ && IsActive();
+  if (!window_.IsActive(min_rate_)) RecordBaseline(latency);
+  const bool is_slow = latency > latency_limit_ && window_.IsActive(min_rate_);
   consecutive_slow_window_count_ = is_slow ? consecutive_slow_window_count_ + 1 : 0;
   // A queue builds gradually, so a sudden stall is noise unless it persists.
   if (consecutive_slow_window_count_ == 1 && latency > latency_limit_ + kStallSeconds) {
@@ -129,7 +126,7 @@ void RateController::FinishPacingWindow(MonotonicTime now, double latency) {
       consecutive_slow_window_count_ >= SelectSensitivity(is_noisy_).slow_windows_per_decrease &&
       latency > kDrainingRatio * previous_latency_;
   if (!is_slow) {
-    AdjustUncongestedRate();
+    AdjustUncongestedRate(now);
   } else if (must_decrease) {
     DecreaseRate();
   }
@@ -141,14 +138,14 @@ void RateController::FinishPacingWindow(MonotonicTime now, double latency) {
   }
 }
 
-void RateController::FinishProbeWindow(double latency) {
+void RateController::FinishProbeWindow(MonotonicTime window_start, double latency) {
   probe_->max_latency = std::max(probe_->max_latency, latency);
-  if (window_.start == probe_->start) return;
+  if (window_start == probe_->start) return;
   if (latency <= latency_limit_) {
     // This window still contains the end of the queue.
     if (previous_latency_ > latency_limit_ && !is_noisy_) return;
     probe_.reset();
-  } else if (ToFractionalSeconds(window_.start - probe_->start) <
+  } else if (ToFractionalSeconds(window_start - probe_->start) <
              std::min(kDrainLatencyRatio * probe_->max_latency, kMaxDrainSeconds)) {
     return;
   } else {
@@ -158,35 +155,41 @@ void RateController::FinishProbeWindow(double latency) {
   RecordBaseline(latency);
 }
 
-void RateController::AdjustUncongestedRate() {
-  if (throughput_ >= kMinUtilization * pace_.rate) {
-    IncreaseRate();
-  } else if (!IsActive() && pace_.rate > 2 * min_rate_) {
+void RateController::AdjustUncongestedRate(MonotonicTime now) {
+  if (window_.throughput() >= kMinRateUtilization * pace_.rate) {
+    IncreaseRate(now);
+  } else if (!window_.IsActive(min_rate_) && pace_.rate > 2 * min_rate_) {
     pace_.rate *= kUnusedRateDecay;
   }
   pace_before_congestion_ = pace_;
 }
 
-void RateController::IncreaseRate() {
-  const double distance = 1 - pace_.congested_rate / pace_.rate;
-  double increase = distance * (distance < 0 ? -kGainBelowCongestedRate : kGainAboveCongestedRate);
+void RateController::IncreaseRate(MonotonicTime now) {
+  double increase = kGains.ComputeGrowth(pace_.rate, pace_.congested_rate);
   // A throttle's burst allowance hides an overshoot for several short windows.
-  if (!is_noisy_) increase *= std::min(1.0, 2 * std::abs(distance));
-  const double min_increase = SelectSensitivity(is_noisy_).min_increase;
+  if (!is_noisy_) increase *= std::min(1.0, 2 * std::abs(1 - pace_.congested_rate / pace_.rate));
+  const Sensitivity& sensitivity = SelectSensitivity(is_noisy_);
+  const double min_increase =
+      now < transfer_end_ && !pace_.is_confirmed
+          ? kMinUnconfirmedGrowth * ToFractionalSeconds(sensitivity.window_duration)
+          : sensitivity.min_increase;
   pace_.rate =
       std::min(pace_.rate * (1 + std::clamp(increase, min_increase, kMaxIncrease)), kMaxRate);
 }
 
 void RateController::DecreaseRate() {
-  const double used_rate =
-      std::clamp(recent_throughput_ / kMinUtilization, kMinUtilization * pace_.rate, pace_.rate);
+  const double recent_throughput = window_.GetRecentThroughput();
+  const double used_rate = std::clamp(recent_throughput / kMinRateUtilization,
+                                      kMinRateUtilization * pace_.rate, pace_.rate);
   // Latency is reported on completion, so a short window shows the effect of the previous rate.
   const bool is_delayed = !is_noisy_ && consecutive_slow_window_count_ > 1;
   pace_.congested_rate = is_delayed ? used_rate / kDecreaseRatio : used_rate;
   // Work with a guaranteed rate may have caused the congestion, far above this controller's rate.
-  if (kMinUtilization * recent_throughput_ > pace_.rate && recent_throughput_ < kMaxRate) {
-    pace_.congested_rate = recent_throughput_;
+  if (kMinRateUtilization * recent_throughput > pace_.rate && recent_throughput < kMaxRate) {
+    pace_.congested_rate = recent_throughput;
   }
+  const double onset_ratio = pace_before_congestion_.rate / pace_before_congestion_.congested_rate;
+  pace_.is_confirmed = onset_ratio >= kMinConfirmingRatio && onset_ratio <= kMaxConfirmingRatio;
   pace_.rate = std::max(kDecreaseRatio * used_rate, min_rate_);
 }
 

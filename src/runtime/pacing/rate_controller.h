@@ -2,15 +2,15 @@
 //
 // A throttle delays the foreground in every window, and noise does not. So "slow" is relative to
 // the tail of the windows without background work, and if those vary, only consecutive slow windows
-// lower the rate. The rate grows slowly near the last congested rate and quickly far from it.
-// See journal/background-pacing.md.
+// lower the rate. The rate grows slowly near the last congested rate and quickly far from it. A
+// transfer trusts that rate only once it has confirmed it. See journal/background-pacing.md.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <optional>
 
-#include "base/units.h"
+#include "runtime/pacing/controller_window.h"
 
 namespace pinkv {
 
@@ -23,7 +23,9 @@ class RateController {
   // plus `latency_tolerance`.
   RateController(double min_rate, Duration latency_tolerance);
 
-  void RecordBackgroundBytes(double byte_count) { window_.byte_count += byte_count; }
+  void RecordBackgroundBytes(double byte_count) { window_.RecordBackgroundBytes(byte_count); }
+  // Marks that the background work includes a transfer, whose duration matters.
+  void RecordTransfer(MonotonicTime now);
   // Takes effect with the next baseline, within seconds.
   void SetLatencyTolerance(Duration tolerance) {
     latency_tolerance_ = ToFractionalSeconds(tolerance);
@@ -32,22 +34,22 @@ class RateController {
   // kMaxRate while there is no foreground work to protect.
   double GetRate(MonotonicTime now) const;
   // The rate is then very low. Work that continues would become part of the baseline.
-  bool IsProbing(MonotonicTime now) const { return probe_ && !IsIdle(now); }
+  bool IsProbing(MonotonicTime now) const { return probe_ && !window_.IsIdle(now); }
 
  private:
   static constexpr size_t kBaselineWindowCount = 24;
 
-  // Measurements between two decisions. Latencies are in seconds, here and below.
-  struct Window {
-    MonotonicTime start;
-    double latency_sum = 0;
-    double squared_latency_sum = 0;
-    double byte_count = 0;
+  // Latencies are in seconds, here and below.
+  struct LatencySums {
+    double latencies = 0;
+    double squared_latencies = 0;
   };
 
   struct Pace {
     double rate;
     double congested_rate;
+    // The running transfers have met congestion near that rate again.
+    bool is_confirmed = false;
   };
 
   // Almost stops the background work, to measure the baseline.
@@ -56,25 +58,20 @@ class RateController {
     double max_latency;
   };
 
-  bool IsIdle(MonotonicTime now) const;
   void RecordBaseline(double latency);
-  bool IsActive() const;
   void FinishPacingWindow(MonotonicTime now, double latency);
-  void FinishProbeWindow(double latency);
-  void AdjustUncongestedRate();
-  void IncreaseRate();
+  void FinishProbeWindow(MonotonicTime window_start, double latency);
+  void AdjustUncongestedRate(MonotonicTime now);
+  void IncreaseRate(MonotonicTime now);
   void DecreaseRate();
 
   double min_rate_;
   double latency_tolerance_;
   Pace pace_;
   Pace pace_before_congestion_;
-  // These describe the last finished window.
-  double throughput_ = 0;
-  double recent_throughput_ = 0;  // The maximum with the window before.
 
-  std::optional<MonotonicTime> last_sample_time_;
-  Window window_;
+  ControllerWindow window_;
+  LatencySums window_sums_;
   double previous_latency_ = 0;
   int consecutive_slow_window_count_ = 0;
 
@@ -86,6 +83,7 @@ class RateController {
   double latency_limit_ = 0;
   bool is_baseline_noisy_ = false;
 
+  MonotonicTime transfer_end_;
   MonotonicTime noisy_until_;
   bool is_noisy_ = false;
   std::optional<Probe> probe_;

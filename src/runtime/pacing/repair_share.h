@@ -17,6 +17,7 @@ class RepairShare {
  public:
   void RecordBytes(MonotonicTime now, double byte_count, size_t flow) {
     disk_controller_.RecordBackgroundBytes(byte_count);
+    disk_controller_.RecordTransfer(now);
     disk_floor_.RecordRepairActivity(now);
     link_floors_.at(flow).RecordRepairActivity(now);
   }

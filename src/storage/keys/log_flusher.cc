@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "runtime/pacing/measured_read.h"
 #include "storage/keys/flush_buffer.h"
 #include "storage/log/repair_source.h"
 
@@ -61,7 +62,8 @@ Task<Result<FileSet>> LogFlusher::Flush() {
 
 Task<Result<Buffer>> LogFlusher::ReadBatches(LogAddress address, uint64_t max_bytes) {
   StorageContext& context = space_.context();
-  Result<Buffer> batches = co_await log_.ReadBatches(address, max_bytes);
+  Result<Buffer> batches = co_await MeasureRead(context.scheduler, context.runtime,
+                                                log_.ReadBatches(address, max_bytes));
   if (batches || context.repair == nullptr || !IsMediaError(batches.error())) co_return batches;
   Result<Buffer> fetched = co_await context.repair->FetchBatches(address, max_bytes);
   if (!fetched) co_return batches;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "runtime/pacing/measured_read.h"
 #include "storage/files/chunk_restoration.h"
 
 namespace pinkv {
@@ -14,6 +15,14 @@ constexpr size_t kDecodedEntriesPerStep = 4096;
 constexpr uint64_t kReadsPerFlushBuffer = 16;
 // Reading this many unused bytes costs about as much as another read.
 constexpr uint64_t kMaxSkippedBytes = 32 * kKiB;
+
+// Without a `work_class`, a client waits for `read`.
+Task<Result<Buffer>> PaceRead(StorageContext& context, std::optional<WorkClass> work_class,
+                              uint64_t size, Task<Result<Buffer>> read) {
+  if (!work_class) co_return co_await std::move(read);
+  co_await context.scheduler.Acquire(context.runtime, *work_class, size);
+  co_return co_await MeasureRead(context.scheduler, context.runtime, std::move(read));
+}
 
 Task<Result<Buffer>> ReadIndexInstance(const SectionFile& file, FileRange range, bool uses_copy) {
   if (uses_copy) co_return co_await file.ReadCopiedIndex(range);
@@ -240,16 +249,14 @@ Task<Status> ValueSegmentReader::AppendSectionIndex(const Section& section, std:
 }
 
 Task<Result<Buffer>> ValueSegmentReader::ReadPaced(uint64_t offset, uint64_t size) {
-  if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);
-  co_return co_await file_->data_file()->file().Read(offset, size);
+  return PaceRead(context_, work_class_, size, file_->data_file()->file().Read(offset, size));
 }
 
 Task<Result<Buffer>> ValueSegmentReader::ReadSectionBytes(FileRange range,
                                                           uint64_t read_ahead_end) {
   const uint64_t size = std::max(range.end, read_ahead_end) - range.begin;
-  if (access_ == Access::kUnverified) co_return co_await ReadPaced(range.begin, size);
-  if (work_class_) co_await context_.scheduler.Acquire(context_.runtime, *work_class_, size);
-  co_return co_await file_->ReadVerified(range, read_ahead_end);
+  if (access_ == Access::kUnverified) return ReadPaced(range.begin, size);
+  return PaceRead(context_, work_class_, size, file_->ReadVerified(range, read_ahead_end));
 }
 
 Task<bool> ValueSegmentReader::HasVisibleDamage(uint64_t offset) {

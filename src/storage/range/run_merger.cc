@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "runtime/pacing/measured_read.h"
 #include "storage/log/repair_source.h"
 
 namespace pinkv::range {
@@ -83,8 +84,9 @@ Task<Status> RunMerger::ReadMissingBlocks() {
     const uint64_t size = std::max<uint64_t>(position.info().size,
                                              std::min(kBackgroundStepBytes, end_offset - offset));
     co_await context_.scheduler.Acquire(context_.runtime, work_class_, size);
-    Result<Buffer> bytes =
-        co_await file.ReadVerified({offset, offset + position.info().size}, offset + size);
+    Result<Buffer> bytes = co_await MeasureRead(
+        context_.scheduler, context_.runtime,
+        file.ReadVerified({offset, offset + position.info().size}, offset + size));
     if (!bytes) ReportRepairableDamage(context_, file.data_file(), bytes.error());
     CO_ASSIGN_OR_RETURN(input.buffer, std::move(bytes));
     input.buffer_file = &file;

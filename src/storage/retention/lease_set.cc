@@ -77,9 +77,9 @@ Result<CheckpointLease> LeaseSet::Acquire(const CheckpointLeaseRequest& request,
   }
   history.holder_incarnation = request.holder_incarnation;
   history.attempt = request.attempt;
-  // A sync takes its slot groups under one id. Revocations of another group say little about this
-  // one.
-  if (std::exchange(history.requested_slots, request.slots) != request.slots && !request.pins_log) {
+  // A sync's slot groups share a history, and so do a migration's attempts. Revocations of other
+  // slots say little about these.
+  if (std::exchange(history.requested_slots, request.slots) != request.slots) {
     history.minimum_projected_bytes /= 2;
     history.min_remaining_bytes = UINT64_MAX;
     if (request.slots != SlotSet::All())

@@ -515,6 +515,90 @@ TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
   scenario.HealAndCheckConvergence();
 }
 
+// Half of a source shard's slots migrate, while uniform overwrites outrun a run of all of them.
+class OutrunMigration : public Scenario {
+ public:
+  explicit OutrunMigration(std::string_view name) : Scenario(name, MakeOptions()) {
+    for (uint64_t index = 0; index < 4 * kKeyCount; ++index) WriteValue(index);
+    RunFor(3s);
+    SubmitAdminCommand({"migrate", "0-4095", "1"});
+  }
+
+  const OperationRecord& GetOperation() { return GetView().operations.begin()->second.record; }
+
+  // Returns false after three minutes.
+  bool OverwriteUntil(const std::function<bool()>& condition) {
+    for (const Duration deadline = GetElapsedTime() + 3min; !condition(); RunFor(20ms)) {
+      if (GetElapsedTime() >= deadline) return false;
+      WriteValue(random().DrawBelow(4 * kKeyCount));
+    }
+    return true;
+  }
+
+  void CheckValuesAfterRestart() {
+    for (SimulatedNode& node : nodes()) node.Crash();
+    for (SimulatedNode& node : nodes()) node.Start();
+    WaitUntilSettled();
+    for (const auto& [key, prefix] : prefixes_) {
+      ASSERT_EQ(CallPrimary({"GETRANGE", key, "0", "7"}), fmt::format("{:?}", prefix)) << key;
+    }
+    HealAndCheckConvergence();
+  }
+
+ private:
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options{.node_count = 6};
+    options.node.lease_cap_bytes = kDataBytes / 2;
+    options.node.min_transfer_bytes_per_second = kDataBytes / 20;
+    options.node.max_transfer_bytes_per_second = kDataBytes / 20;
+    return options;
+  }
+
+  void WriteValue(uint64_t index) {
+    const std::string key = fmt::format("key{}", index);
+    const std::string prefix = fmt::format("{:08}", ++write_count_);
+    // A write at a handoff is redirected.
+    while (CallPrimary({"SET", key, prefix + MakeRandomBytes(write_count_, kValueBytes)}) !=
+           R"("OK")") {
+      RunFor(10ms);
+    }
+    prefixes_[key] = prefix;
+  }
+
+  std::map<std::string, std::string> prefixes_;
+  uint64_t write_count_ = 0;
+};
+
+TEST(SyncLimitsScenario, MigrationThatWritesOutrunFinishesInShorterRuns) {
+  OutrunMigration scenario("writes that outrun a migration");
+  EXPECT_TRUE(scenario.OverwriteUntil([&] { return scenario.GetOperation().IsFinished(); }));
+  EXPECT_GE(scenario.GetProbeCount("lease.revoked"), 2);
+  EXPECT_EQ(scenario.GetProbeCount("migration.writes_limited"), 0);
+  scenario.CheckValuesAfterRestart();
+}
+
+TEST(SyncLimitsScenario, NoStagedFileServesTwoRunsOfAMigration) {
+  OutrunMigration scenario("files of a longer run");
+  ASSERT_TRUE(scenario.OverwriteUntil([&] { return scenario.GetOperation().attempt >= 3; }));
+  std::set<std::string> shared_files;
+  scenario.WaitUntil("the migration has ended", [&] {
+    for (const Member& member : scenario.GetShard({1}).members) {
+      std::set<FileId> ids;
+      for (const FileSetEntry& entry :
+           scenario.GetNode(member.node).FindCopy({1})->store.leases().current_checkpoint().files) {
+        if (!ids.insert(entry.file->data_file()->id()).second) {
+          shared_files.insert(entry.file->data_file()->path());
+        }
+      }
+    }
+    return scenario.GetOperation().IsFinished();
+  });
+  EXPECT_GT(scenario.GetProbeCount("migration.decided"), 1);
+  EXPECT_GT(scenario.GetProbeCount("transfer.file_reused"), 0);
+  EXPECT_THAT(shared_files, testing::IsEmpty());
+  scenario.CheckValuesAfterRestart();
+}
+
 TEST(SyncLimitsScenario, ExporterThatDefersItsLogSendsTheWholeTail) {
   SlowTransfer scenario("exporter that defers its log", {.node_count = 6});
   scenario.RequestMigration();

@@ -227,18 +227,49 @@ TEST_F(BackgroundSchedulerTest, IsolatedStallsDoNotCompound) {
 TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
   ThrottleDisk(50);
   scope.Spawn(CommitOpenLoop());
-  const std::map<WorkClass, double> weights = {{WorkClass::kFlush, 16},
-                                               {WorkClass::kCompaction, 4},
-                                               {WorkClass::kRebalance, 2},
-                                               {WorkClass::kMaintenance, 1}};
+  const std::map<WorkClass, double> weights = {
+      {WorkClass::kFlush, 16}, {WorkClass::kCompaction, 4}, {WorkClass::kMaintenance, 1}};
   for (const auto& [work_class, weight] : weights) StartWorkers(work_class);
   const Measurement result = Measure(5s, 20s);
   EXPECT_GE(result.total_mib_per_second, 0.99 * BackgroundScheduler::kMinDiskRate / kMiB);
   ASSERT_EQ(result.mib_per_second.size(), weights.size());
   for (const auto& [work_class, rate] : result.mib_per_second) {
-    const double expected_rate = result.total_mib_per_second * weights.at(work_class) / 23;
+    const double expected_rate = result.total_mib_per_second * weights.at(work_class) / 21;
     EXPECT_NEAR(rate, expected_rate, expected_rate / 10);
   }
+}
+
+TEST_F(BackgroundSchedulerTest, MoveGetsHalfOfTheDiskUnlessRequiredWorkNeedsMore) {
+  ThrottleDisk(150);
+  scope.Spawn(CommitOpenLoop());
+  simulation.RunFor(1s);
+  for (const auto work_class : {WorkClass::kFlush, WorkClass::kCompaction, WorkClass::kRebalance}) {
+    StartWorkers(work_class);
+  }
+  Measurement result = Measure(3s, 5s);
+  EXPECT_NEAR(result.mib_per_second[WorkClass::kRebalance], result.total_mib_per_second / 2, 2);
+  const auto require_work = [this]() -> Task<> {
+    for (;; co_await machine.Sleep(10ms)) scheduler->ReportRequiredWork(machine, 900 * kKiB);
+  };
+  scope.Spawn(require_work());
+  result = Measure(3s, 5s);
+  EXPECT_NEAR(result.total_mib_per_second - result.mib_per_second[WorkClass::kRebalance], 88, 3);
+  EXPECT_GT(result.mib_per_second[WorkClass::kRebalance], 15);
+  EXPECT_LE(result.commit_p99, disk_options.max_latency * 5 / 4);
+}
+
+TEST_F(BackgroundSchedulerTest, MoveDoesNotTrustAnOldCongestedRate) {
+  scope.Spawn(CommitOpenLoop());
+  ThrottleDisk(100);
+  {
+    TaskScope flushes(machine);
+    for (int index = 0; index < 8; ++index) flushes.Spawn(RunWorker(WorkClass::kFlush));
+    simulation.RunFor(5s);
+  }
+  ThrottleDisk(400);
+  simulation.RunFor(10s);
+  StartWorkers(WorkClass::kRebalance);
+  EXPECT_GT(Measure(3s, 1s).total_mib_per_second, 200);
 }
 
 TEST_F(BackgroundSchedulerTest, FloorHoldsUnderFrequentStalls) {

@@ -101,6 +101,17 @@ TEST_F(LinkControllerTest, ReachesTheCapacityInASecondWithAShortQueue) {
   }
 }
 
+TEST_F(LinkControllerTest, BurstsOfWorkDoNotRaiseTheRate) {
+  capacity = 1000e6;
+  for (int burst = 0; burst < 100; ++burst) {
+    demand = 1e12;
+    RunLink(40ms);
+    demand = 0;
+    RunLink(60ms);
+  }
+  EXPECT_LT(controller.GetRate(now).value(), 20e6);
+}
+
 TEST_F(LinkControllerTest, FewMessagesSuffice) {
   message_interval = 25ms;
   EXPECT_LT(RunLink(3s).max_queue_seconds, 0.05);
