@@ -73,6 +73,7 @@ could truncate no later commit. It fails without the stored votes, and with the 
 | 3 (3), one candidate, starts with etcd; this one is in the tests | 1,705,579 |
 | 3 (3) | 37,473,266 |
 | 3 (2) | 27,396,662 |
+| 4 (4), one candidate, starts with etcd | 47,996,275 |
 
 **Tests.** `PromiseScenario.WinnerThatReturnsAfterItsDeclaredLossTruncatesNoLaterWrite`,
 `PromiseScenario.WinnerWhoseDiskIsRestoredTwiceTruncatesNoLaterWrite`, and

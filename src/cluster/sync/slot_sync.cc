@@ -191,6 +191,14 @@ Task<> SlotSync::RunGroup(size_t index, DownloadRequest request) {
   if (const Status status = co_await DownloadAndInstall(index, std::move(request)); !status) {
     if (status.error().code == ErrorCode::kCorruption) co_await DiscardStagedFiles(index);
     HandleFailure(index, status.error());
+    // The retries of a dead source must not hide the one that sends.
+    for (size_t other_index = 0; other_index < attempts_.size(); ++other_index) {
+      const auto& other = planner_.FindGroup(other_index);
+      if (!other || other->state != GroupState::kDownloading) continue;
+      if (const Member* source = metadata_.record().FindMember(other->source)) {
+        status_.source_node = source->node;
+      }
+    }
     co_return HandlePlanChange();
   }
   planner_.RecordInstallation(index);

@@ -242,8 +242,9 @@ TEST(LostSlotScenario, BackupKeepsTheLossAndAnEarlierBackupEndsIt) {
 // Returns the error with which it ends.
 std::string RequestDryRun(Scenario& scenario, ShardId shard) {
   SimulatedMachine& client = scenario.client_machine();
+  const auto seed = std::ranges::find_if(scenario.nodes(), &SimulatedNode::is_running);
   return scenario.simulation()
-      .RunTask(client, CallAdminCommand(client, scenario.nodes().front().GetSeedEndpoint(),
+      .RunTask(client, CallAdminCommand(client, seed->GetSeedEndpoint(),
                                         {"recover-shard", std::to_string(shard.value)}, 30s))
       .error()
       .message;

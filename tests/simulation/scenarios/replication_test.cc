@@ -197,6 +197,10 @@ TEST(ReplicationScenario, TwoQuickFailoversTruncateDivergentTails) {
       Scenario scenario(fmt::format("{} of the successor at {}", GetName(kind), step), options);
       scenario.StartLoad();
       SimulatedNode& primary = scenario.GetPrimaryNode(kShard);
+      scenario.WaitUntil("no batch waits for a clock check", [&] {
+        const Store& store = primary.FindCopy(kShard)->store;
+        return store.GetPendingEnd() == store.log().end().address;
+      });
       scenario.InjectFault(FaultKind::kIsolation, primary, 1500ms);
       // Clients may all be blocked in reads, so the script itself adds to the uncommitted tail.
       primary.FindCopy(kShard)->store.AppendShardChange({});
