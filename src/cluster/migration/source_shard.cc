@@ -22,12 +22,14 @@ Task<Status> SourceShard::CheckTime() const {
     return MakeError(ErrorCode::kUnavailable, "the target shard has no confirmed time yet");
   };
   CO_ASSIGN_OR_RETURN(const PeerAddress primary, FindPrimary());
-  CO_ASSIGN_OR_RETURN(const UnixMillis request_time, read_time());
+  const MonotonicTime start_time = context_.runtime.Now();
   CO_ASSIGN_OR_RETURN(
       const ClockReading reading,
       NameNodes(primary.copy, co_await context_.peers.Call<ClockReading>(
                                   primary, PeerService::kClock, ClockRequest{}, kPeerTimeout)));
   CO_ASSIGN_OR_RETURN(const UnixMillis reply_time, read_time());
+  // An earlier reading could precede a step that this shard has followed since.
+  const UnixMillis request_time = reply_time - (context_.runtime.Now() - start_time) / 1ms;
   const std::optional<int64_t> correction_ms =
       reading.correction_ms ? reading.correction_ms : reading.last_correction_ms;
   if (!correction_ms) {

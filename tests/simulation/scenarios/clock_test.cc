@@ -244,6 +244,24 @@ TEST(ClockScenario, ShardThatIsAddedDuringAShortJumpImportsOnlyAtTheSourcesTime)
   }
 }
 
+// Bug 378. In about one variant of eight, the target follows the step while it awaits the reply.
+TEST(ClockScenario, MigrationWaitsForATargetThatFollowsAStepDuringItsComparison) {
+  for (int variant = 0; variant < 20; ++variant) {
+    ClockScenario scenario(fmt::format("step during a comparison {}", variant),
+                           {.node_count = 6, .shard_count = 2});
+    scenario.simulation().network().SetLinkDelay(
+        scenario.GetPrimaryNode(scenario.source_shard()).name(),
+        scenario.GetPrimaryNode(scenario.target_shard()).name(), 700ms);
+    scenario.RequestMigration();
+    scenario.RunUntilProbe("migration.copying", [](auto&) {});
+    for (const Member& member : scenario.GetShard(scenario.target_shard()).members) {
+      scenario.GetNode(member.node).machine().JumpWallClock(kJump);
+    }
+    scenario.RunFor(kStepAcceptanceDelay + 20s);
+    EXPECT_EQ(scenario.GetOwner(), scenario.source_shard());
+  }
+}
+
 TEST(ClockScenario, MigrationWaitsForATargetWhoseClocksJumpDuringItsRun) {
   // The target has followed the step after the longer download, and still delays it otherwise.
   for (const Duration download_time : {Duration(1s), kStepAcceptanceDelay + 1s}) {
