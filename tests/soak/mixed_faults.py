@@ -16,7 +16,8 @@ from pathlib import Path
 from faulty_cluster import FaultyCluster, run_command
 from harness import Build, LoadGenerator, LocalCluster
 from history.backup import BackupTarget
-from history.checker import check_history
+from history.checker import FULL_DISK_ERROR, check_history
+from history.feed_check import check_feed
 from history.mover import MOVE_KINDS
 from history.operation import ACKNOWLEDGED, load_operations
 from history.recorder import Recorder
@@ -219,12 +220,18 @@ def run_check(cluster, scratch_cluster, options):
         recorder.finish_recording()
         wait_until(lambda: is_settled(cluster), "the cluster has settled", RECOVERY_TIMEOUT_SECONDS)
         load_report = load.stop_load(check=False)
-    report = check_history(directory)
+    report = check_history(directory, has_full_disks="full_disk" in options.faults)
+    cluster.run_admin_command("archive", "stop")
+    print(build.run_pinkv("archive", "status", "--url", archive_url).stdout)
+    feed = build.run_pinkv("changes", "--url", archive_url, "--match", "{history:*").stdout
+    report.operation_counts["lines of the feed"] = feed.count("\n")
+    report.violations += check_feed(directory, feed.split("\n")[:-1])
     print(report.format_summary())
     for start, duration in list_outages(directory):
         log_message(f"a slot took no write for {duration:.0f} s from {start - START_TIME:.1f}")
-    problems = [*cluster.find_crashes(), *(violation.rule for violation in report.violations)]
-    if not load_report["passed"] or load_report["errors"] > 0:
+    problems = [*cluster.find_crashes(), *{violation.rule for violation in report.violations}]
+    errors = [text for text in load_report["examples"]["errors"] if FULL_DISK_ERROR not in text]
+    if not load_report["passed"] or errors:
         problems.append(f"pinkv-bench has failed: {load_report['examples']}")
     if (verification := cluster.run_admin_command("verify", check=False)).returncode != 0:
         problems.append(f"verify has failed: {verification.stdout}{verification.stderr}")

@@ -28,6 +28,7 @@ from history.sequence_check import check_sequence
 from history.ttl import check_ttls
 from history.version_check import check_leaderboard, check_structures, check_transactions
 
+FULL_DISK_ERROR = "ERR the disk is nearly full"
 _MAX_VIOLATIONS_PER_OBJECT = 5
 _MAX_DESCRIPTION_LENGTH = 1500
 
@@ -50,13 +51,16 @@ def check_history(
     clock_tolerance_ms: int = DEFAULT_CLOCK_TOLERANCE_MS,
     has_faults: bool = True,
     clock_faults: Sequence[ClockFault] = (),
+    has_full_disks: bool = False,
 ) -> Report:
+    """With `has_full_disks`, the error of a full disk is a refusal, which must have no effect."""
     report = Report()
     check_object = partial(
         _check_object,
         clock_tolerance_ms=clock_tolerance_ms,
         has_faults=has_faults,
         clock_faults=clock_faults,
+        has_full_disks=has_full_disks,
     )
     with ProcessPoolExecutor(job_count) as executor:
         for object_report in executor.map(check_object, sorted(directory.iterdir())):
@@ -80,13 +84,21 @@ def _get_count_name(operation: Operation) -> str:
     return f"{source}{operation.kind} {operation.outcome}{cause}"
 
 
+def _accept_full_disk_error(operation: Operation) -> Operation:
+    is_refused = operation.outcome == FAILED and str(operation.result).startswith(FULL_DISK_ERROR)
+    return operation._replace(outcome=REFUSED) if is_refused else operation
+
+
 def _check_object(
     object_directory: Path,
     clock_tolerance_ms: int,
     has_faults: bool,
     clock_faults: Sequence[ClockFault],
+    has_full_disks: bool,
 ) -> Report:
     operations = load_operations(object_directory)
+    if has_full_disks:
+        operations = list(map(_accept_full_disk_error, operations))
     counts = Counter(map(_get_count_name, operations))
     errors = [
         Violation("unexpected-error", str(item)) for item in operations if item.outcome == FAILED

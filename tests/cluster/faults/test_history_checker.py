@@ -1,6 +1,7 @@
 """Each rule of the history checker accepts a valid history and rejects a violating one."""
 
 import itertools
+import json
 import random
 from contextlib import closing
 
@@ -12,6 +13,7 @@ from history import expiry, scan, ttl
 from history.backup import BackupReadWriter
 from history.checker import check_history
 from history.clock_faults import ClockFault
+from history.feed_check import check_feed
 from history.operation import (
     ACKNOWLEDGED,
     FAILED,
@@ -351,6 +353,32 @@ def test_backup_is_a_read_at_its_own_time(expected_rules, backup_start, tmp_path
     backup = make_write(backup_start, None)
     write_register_history(BackupReadWriter(tmp_path, "backup0", backup), make_read(100, None))
     assert get_rules(check_history(tmp_path).violations) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("expected_rules", "names", "versions"),
+    [
+        ("", "xyyz", "123"),
+        ("", "yz", "3"),
+        ("feed-content", "xz", "123"),
+        ("feed-content", "xy", "123"),
+        ("feed-content", "xyz", "13"),
+        ("feed-content", "xyz", "12"),
+    ],
+)
+def test_feed_rules(expected_rules, names, versions, tmp_path):
+    with closing(HistoryWriter(tmp_path, "c0")) as writer:
+        for write in (WRITE_X, make_write(2, "y", "x"), make_write(4, "z", "y")):
+            writer.append_operation("register-0", write)
+    with closing(HistoryWriter(tmp_path, "final")) as writer:
+        writer.append_operation("register-0", make_read(6, "z"))
+        writer.append_operation("structure-0", make_read(6, ["3"], key="b"))
+    lines = [
+        json.dumps({"operation": "set", "key": key, "id": value, "result": value})
+        for key, values in (("a", names), ("b:version", versions))
+        for value in values
+    ]
+    assert get_rules(check_feed(tmp_path, lines)) == expected_rules
 
 
 def test_empty_or_unfinished_history_and_unexpected_error_are_violations(tmp_path):
