@@ -93,6 +93,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The archive lacks the last minutes of shard {{ $labels.shard }}; pinkv status says why"}
+      - alert: PinkvStandbyBehind
+        expr: max by (shard) (pinkv_standby_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The standby lacks the last minutes of shard {{ $labels.shard }}; pinkv standby status says why"}
       - alert: PinkvArchiveGap
         expr: pinkv_condition{name="archive_gap"} == 1
         labels: {severity: warning}

@@ -46,12 +46,15 @@ tests:
       - {series: 'pinkv_archive_end_timestamp_seconds{shard="0"}', values: "0+60x4"}
       - {series: 'pinkv_archive_end_timestamp_seconds{shard="1"}', values: "0x4"}
       - {series: 'pinkv_condition{name="archive_gap",severity="warning",shard="2"}', values: "1x4"}
+      - {series: 'pinkv_standby_lag_seconds{shard="3"}', values: "2+60x4"}
+      - {series: 'pinkv_standby_lag_seconds{shard="4"}', values: "2x4"}
     promql_expr_test:
       - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="PinkvArchiveBehind",shard="1"}', value: 1}
           - {labels: '{alertname="PinkvArchiveGap",shard="2"}', value: 1}
+          - {labels: '{alertname="PinkvStandbyBehind",shard="3"}', value: 1}
   - interval: 1m
     input_series:
       - {series: 'pinkv_condition{name="shard_saturated",severity="warning",shard="1"}', values: "1x3"}

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "fuzz/mutation.h"
 #include "server/commands/inline_collection.h"
+#include "server/following/source_transactions.h"
 #include "storage/keys/index_format.h"
 #include "storage/log/record.h"
 #include "storage/range/secondary_index.h"
@@ -48,6 +49,21 @@ void WriteInlineHash(FuzzedDataProvider& input) {
   }
 }
 
+// Every group makes progress, and its commands lie within its arguments.
+void ReadSourceTransactions(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const size_t size = bytes.size();
+    const auto group = following::ReadTransactionGroup(bytes, /*max_bytes=*/32);
+    if (!group) return;
+    PINKV_CHECK(bytes.size() < size &&
+                (group->transaction_count == 1 || size - bytes.size() <= 32));
+    for (const auto& [transaction_index, offset, count] : group->commands) {
+      PINKV_CHECK(transaction_index < group->transaction_count && count > 0 &&
+                  offset + count <= group->arguments.size());
+    }
+  }
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -61,6 +77,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const KeySpaceId index : {KeySpaceId::kByScore, KeySpaceId::kByDeadline}) {
     range::DeriveIndexKey(index, bytes.substr(size / 2), bytes.substr(0, size / 2));
   }
+  ReadSourceTransactions(bytes);
   FuzzedDataProvider input(data, size);
   WriteInlineHash(input);
   return 0;

@@ -31,6 +31,12 @@ class Migrator {
   // lost one.
   Status CheckKeysAreKnown(const SlotSet& slots) const;
 
+  // For a standby, which stages and logs its own imports. See RestoreFileBuilder and StagedImport.
+  Task<Result<RestoreFiles>> BuildRestoreFiles(std::string source, TransferProgress& progress) {
+    return build_restore_files_(std::move(source), progress);
+  }
+  std::multiset<ImportId>& active_imports() { return imports_.active_imports(); }
+
  private:
   struct PrimaryTasks;
 

@@ -8,6 +8,7 @@
 namespace pinkv {
 namespace {
 
+constexpr std::string_view kStandbyLagHelp = "Age of the source's state that a standby has.";
 constexpr std::string_view kArchiveEndHelp = "Unix time up to which the log is archived.";
 
 using BucketCounts = std::array<uint64_t, LatencyHistogram::kBucketCount>;
@@ -251,6 +252,10 @@ void AddCopyMetrics(MetricWriter& writer, const CopyReport& copy) {
                       shard, copy.commit_waits);
   if (!copy.is_primary) return;
   if (copy.archive) AddArchiveMetrics(writer, *copy.archive, shard);
+  if (copy.standby_lag_ms) {
+    writer.AddGauge("standby_lag_seconds", kStandbyLagHelp, shard,
+                    static_cast<double>(*copy.standby_lag_ms) / 1000);
+  }
   writer.AddGauge(
       "shard_caught_up_copies", "Copies that have the primary's recent log.", shard,
       1 + std::ranges::count_if(copy.followers, &ReplicationStatus::Replica::is_caught_up));
@@ -284,6 +289,7 @@ std::string FormatMetrics(const NodeReport& report, const ClusterView& view,
   AddPacingMetrics(writer, resources.pacing);
   AddConditionMetrics(writer, report, resources);
   writer.AddFamily("archive_end_timestamp_seconds", "gauge", kArchiveEndHelp, {});
+  writer.AddFamily("standby_lag_seconds", "gauge", kStandbyLagHelp, {});
   for (const CopyReport& copy : report.copies) AddCopyMetrics(writer, copy);
   for (const CopyActivity& copy : resources.activity.copies) AddActivityMetrics(writer, copy);
   writer.AddGauge("last_backup_timestamp_seconds",

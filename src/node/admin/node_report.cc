@@ -51,6 +51,10 @@ CopyReport MakeCopyReport(const ServedCopy& copy) {
                     .saturation = copy.saturation,
                     .commit_waits = replication.commit_waits,
                     .archive = archive::FindCursorState(copy.store)};
+  if (copy.standby_time) {
+    report.standby_lag_ms =
+        std::max<UnixMillis>(copy.store.clock().EstimateTime() - *copy.standby_time, 0);
+  }
   for (const LeaseStatus& lease : copy.store.leases().GetStatus()) {
     report.leases.push_back({lease.holder, lease.is_checkpoint_lease ? "checkpoint" : "log",
                              lease.address, lease.pinned_bytes, lease.idle_time / 1ms});

@@ -68,6 +68,7 @@ struct CopyReport {
   std::optional<ShardSaturation> saturation{};
   LatencyHistogram commit_waits;                  // Not in the JSON form.
   std::optional<archive::CursorState> archive{};  // Not in the JSON form.
+  std::optional<UnixMillis> standby_lag_ms{};     // Not in the JSON form.
 };
 
 struct NodeReport {

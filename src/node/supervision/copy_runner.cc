@@ -18,13 +18,13 @@
 #include "node/admin/recovery_fencing.h"
 #include "node/admin/saturation_monitor.h"
 #include "node/admin/stop_claims.h"
+#include "node/standby/standby_service.h"
 #include "node/supervision/copy_health.h"
 #include "node/supervision/format_converter.h"
 #include "node/supervision/kept_file_collector.h"
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
 #include "server/connection/client_server.h"
-#include "server/following/following_service.h"
 #include "streaming/archiver/archiver.h"
 #include "tools/salvage/closed_member_finder.h"
 #include "tools/salvage/closed_record_finder.h"
@@ -189,7 +189,8 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                                                options.cluster_id, identity,
                                                node.options.scrub_interval));
   scope.Spawn(ServeClients(client_context, *client_listener,
-                           std::bind_front(following::ServeFollowers, std::ref(peers))));
+                           std::bind_front(standby::RunFollowingServices, std::ref(context),
+                                           node.options.open_object_store)));
   LogInfo("shard {}: opened copy {:016x} on port {} in {} ms", identity.shard, identity.id,
           identity.client_port, (runtime.Now() - start_time) / 1ms);
   co_return co_await Race(

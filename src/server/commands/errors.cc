@@ -20,7 +20,8 @@ std::unexpected<Error> MakeSubcommandSyntaxError(std::string_view command_name,
 bool IsUserError(const Error& error) { return error.code == ErrorCode::kUserError; }
 
 std::string FormatErrorReply(const Error& error) {
-  return (error.code == ErrorCode::kPermissionDenied ? "READONLY " : "ERR ") + error.message;
+  if (error.code == ErrorCode::kPermissionDenied) return "READONLY " + error.message;
+  return (error.code == ErrorCode::kInProgress ? "LOADING " : "ERR ") + error.message;
 }
 
 }  // namespace pinkv

@@ -147,6 +147,7 @@ struct ClaimOptions {
   int64_t min_idle_time = 0;
   bool returns_only_ids = false;
   bool creates_pending_entries = false;
+  bool claims_deleted_entries = false;  // Only an outside source may ask for it.
   UnixMillis delivery_time = 0;
   std::optional<uint64_t> delivery_count;
   StreamId last_id;
@@ -171,7 +172,7 @@ class ClaimWriter {
   Task<Result<Outcome>> ClaimEntry(StreamId id, const std::optional<Delivery>& current) {
     if (!current && !options_.creates_pending_entries) co_return Outcome::kSkipped;
     CO_ASSIGN_OR_RETURN(const auto fields, co_await stream_.FindEntry(id));
-    if (!fields) {
+    if (!fields && !options_.claims_deleted_entries) {
       if (current) group_.RemoveDelivery(id, *current);
       co_return Outcome::kEntryDeleted;
     }
@@ -185,8 +186,8 @@ class ClaimWriter {
                           options_.delivery_count.value_or(next_count)});
     consumer_.state.active_time = now;
     array_.CountElement();
-    options_.returns_only_ids ? WriteStreamId(context_.reply, id)
-                              : WriteStreamEntry(context_.reply, {id, *fields});
+    fields && !options_.returns_only_ids ? WriteStreamEntry(context_.reply, {id, *fields})
+                                         : WriteStreamId(context_.reply, id);
     co_return Outcome::kClaimed;
   }
 
@@ -210,7 +211,8 @@ class ClaimWriter {
   DrainingScope draining_;
 };
 
-Status ParseClaimOptions(Arguments arguments, UnixMillis now, ClaimOptions& options) {
+Status ParseClaimOptions(Arguments arguments, Transaction& transaction, ClaimOptions& options) {
+  const UnixMillis now = transaction.now();
   RETURN_IF_ERROR(CheckOptionCount(arguments.size()));
   options.delivery_time = now;
   for (size_t index = 0; index < arguments.size(); ++index) {
@@ -220,6 +222,8 @@ Status ParseClaimOptions(Arguments arguments, UnixMillis now, ClaimOptions& opti
       options.creates_pending_entries = true;
     } else if (IsKeyword(option, "justid")) {
       options.returns_only_ids = true;
+    } else if (transaction.is_following() && IsKeyword(option, "deleted")) {
+      options.claims_deleted_entries = true;
     } else if (has_operand && IsKeyword(option, "idle")) {
       ASSIGN_OR_RETURN(
           const int64_t idle_time,
@@ -256,8 +260,7 @@ Task<Status> HandleClaim(CommandContext& context) {
       ParseIntegerArgument(arguments[4], "ERR Invalid min-idle-time argument for XCLAIM"));
   const Arguments operands = arguments.subspan(5);
   CO_ASSIGN_OR_RETURN(const size_t id_count, co_await CountLeadingStreamIds(context, operands));
-  CO_RETURN_IF_ERROR(
-      ParseClaimOptions(operands.subspan(id_count), context.transaction.now(), options));
+  CO_RETURN_IF_ERROR(ParseClaimOptions(operands.subspan(id_count), context.transaction, options));
   CO_ASSIGN_OR_RETURN(Consumer consumer, co_await group.FindOrCreateConsumer(arguments[3]));
   if (options.last_id > group.state().last_id) group.EditState().last_id = options.last_id;
   ClaimWriter claims(context, stream, group, std::move(consumer), options);

@@ -176,10 +176,11 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     // The count may have begun while the request waited for its locks.
     if (admission_.MustYieldToKeyCount(running.admission())) continue;
     if (status && !running.TryReserveStaging()) continue;
-    // The transaction itself would accept a write that finds nothing to change.
-    if (transaction.is_following() && procedure == nullptr &&
-        request.command->HasFlag(CommandFlag::kWrite)) [[unlikely]] {
-      if (status) status = transaction.CheckNotFollowing();
+    if (status && transaction.is_following()) [[unlikely]] {
+      // The transaction itself would accept a write that finds nothing to change.
+      const bool is_write = procedure == nullptr && request.command->HasFlag(CommandFlag::kWrite);
+      status = is_write ? transaction.CheckNotFollowing()
+                        : copy_->store.sources().CheckLoaded(request.slot);
     }
 
     CommandContext context{transaction, request.arguments, request.keys, reply};

@@ -29,6 +29,7 @@ struct ServedCopy {
   Status connection_refusal{};  // The latest one, until MonitorWrites takes it.
   SlotLoadMeter slot_loads{};
   std::optional<ShardSaturation> saturation{};  // Set by MonitorSaturation.
+  std::optional<UnixMillis> standby_time{};     // A standby has the source's writes until then.
   std::unique_ptr<KeyNameCache> key_names{};    // Null until the first scan.
 };
 

@@ -10,7 +10,8 @@ namespace {
 // Frees the connection of a follower whose machine has disappeared.
 constexpr Duration kIdleTimeout = 5min;
 
-Task<> AnswerRequests(ClientPort& port, std::unique_ptr<PeerConnection> connection) {
+Task<> AnswerRequests(ClientPort& port, const std::optional<StandbyProgress>& standby,
+                      std::unique_ptr<PeerConnection> connection) {
   ServedCopy& copy = *port.context.copy;
   while (true) {
     const Result<FollowingRequest> request = co_await WithTimeout(
@@ -21,15 +22,22 @@ Task<> AnswerRequests(ClientPort& port, std::unique_ptr<PeerConnection> connecti
     } else if (const auto* change = std::get_if<ChangeRequest>(&*request)) {
       co_await connection->Reply(co_await ChangeSessions(copy, *change));
     } else {
-      co_await connection->Reply(co_await ReadState(copy, std::get<StateRequest>(*request).slots));
+      Result<StateReply> reply = co_await ReadState(copy, std::get<StateRequest>(*request));
+      if (reply && standby) {
+        reply->standby = standby;
+        reply->standby->slots = standby->slots & reply->slots;
+      }
+      co_await connection->Reply(std::move(reply));
     }
   }
 }
 
 }  // namespace
 
-Task<> ServeFollowers(PeerNetwork& peers, ClientPort& port) {
-  return peers.Serve(PeerService::kFollowing, std::bind_front(AnswerRequests, std::ref(port)));
+Task<> ServeFollowers(PeerNetwork& peers, ClientPort& port,
+                      const std::optional<StandbyProgress>& standby) {
+  return peers.Serve(PeerService::kFollowing,
+                     std::bind_front(AnswerRequests, std::ref(port), std::cref(standby)));
 }
 
 }  // namespace pinkv::following

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/rpc/peer_network.h"
+#include "server/following/messages.h"
 
 namespace pinkv {
 struct ClientPort;
@@ -9,7 +10,8 @@ struct ClientPort;
 
 namespace pinkv::following {
 
-// `port` has a copy. Never returns.
-Task<> ServeFollowers(PeerNetwork& peers, ClientPort& port);
+// `port` has a copy, and `standby` is that copy's. Never returns.
+Task<> ServeFollowers(PeerNetwork& peers, ClientPort& port,
+                      const std::optional<StandbyProgress>& standby);
 
 }  // namespace pinkv::following

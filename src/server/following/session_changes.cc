@@ -8,14 +8,6 @@
 namespace pinkv::following {
 namespace {
 
-// Lost slots are included, so that an abort or a new snapshot can end their loss.
-SlotSet SelectUnheldSlots(const Store& store, const SlotSet& slots) {
-  return FilterSlots(slots & store.owned_slots(), [&](SlotId slot) {
-    const SlotAccess access = store.GetSlotAccess(slot);
-    return access == SlotAccess::kOwned || access == SlotAccess::kLost;
-  });
-}
-
 Status CheckRequest(Store& store, const ChangeRequest& request) {
   if (!store.context().is_format_level_5_enabled) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -26,8 +18,8 @@ Status CheckRequest(Store& store, const ChangeRequest& request) {
       request.action == SessionAction::kFinish  ? SessionState::kFinished
       : request.action == SessionAction::kAbort ? SessionState::kAborted
                                                 : SessionState::kFollowing;
-  if (request.action > SessionAction::kAbort || change.session.number == 0 ||
-      change.session.state != expected_state || change.session.kind > SourceKind::kStandby ||
+  if (request.action > SessionAction::kRetire || change.session.number == 0 ||
+      change.session.state != expected_state || change.session.kind > SourceKind::kRetired ||
       (change.sequence != 0) != (request.action == SessionAction::kClear) ||
       change.position.size() > kMaxSourcePositionBytes) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -49,6 +41,14 @@ Result<bool> NeedsChange(const ChangeRequest& request, const SourceSession& curr
       if (is_same && is_running) return false;
       if (current.number < target.number && !is_running) return true;
       break;
+    case SessionAction::kBeginReplacing:
+      if (is_same && is_running) return false;
+      if (current.number < target.number && (!is_running || current.kind == SourceKind::kRetired)) {
+        return true;
+      }
+      break;
+    case SessionAction::kRetire:
+      return !is_same && !is_running;
     case SessionAction::kAttach:
       RETURN_IF_ERROR(CheckFollower(is_same ? &current : nullptr, current.follower_id));
       return current.follower_id != target.follower_id;
@@ -103,6 +103,21 @@ Task<Status> WaitForWrites(Store& store, const PrimaryTerm& term, const SlotSet&
 
 }  // namespace
 
+SlotSet SelectUnheldSlots(const Store& store, const SlotSet& slots) {
+  return FilterSlots(slots & store.owned_slots(), [&](SlotId slot) {
+    const SlotAccess access = store.GetSlotAccess(slot);
+    return access == SlotAccess::kOwned || access == SlotAccess::kLost;
+  });
+}
+
+uint64_t GetMaxSequence(const Store& store, const SlotSet& slots) {
+  uint64_t sequence = 0;
+  for (const SlotId slot : slots.ToVector()) {
+    sequence = std::max(sequence, store.sources().GetNewestSequence(slot));
+  }
+  return sequence;
+}
+
 Status CheckFollower(const SourceSession* session, uint64_t follower_id) {
   if (session == nullptr || session->state != SessionState::kFollowing) {
     return MakeError(ErrorCode::kAborted, "the cluster does not follow this source any more");
@@ -111,13 +126,17 @@ Status CheckFollower(const SourceSession* session, uint64_t follower_id) {
   return MakeError(ErrorCode::kConflict, "another process has taken over these slots");
 }
 
-Task<Result<StateReply>> ReadState(ServedCopy& copy, SlotSet slots) {
+Task<Result<StateReply>> ReadState(ServedCopy& copy, StateRequest request) {
   const PrimaryTerm term(copy);
   CO_RETURN_IF_ERROR(term.Check());
   CO_RETURN_IF_ERROR(co_await term.WaitForCommit());
-  slots = slots & copy.store.owned_slots();
-  co_return StateReply{slots, copy.store.sources().ExportSlots(slots).value_or(SourceState{}),
-                       copy.store.CountKeysIn(slots)};
+  const SlotSet slots = request.slots & copy.store.owned_slots();
+  const SourceTable& table = copy.store.sources();
+  StateReply reply{slots, table.ExportSlots(slots).value_or(SourceState{}),
+                   copy.store.CountKeysIn(slots),
+                   FilterSlots(slots, [&](SlotId slot) { return !table.FindPosition(slot); })};
+  if (!request.has_positions) reply.state.positions.clear();
+  co_return reply;
 }
 
 Task<Result<ChangeReply>> ChangeSessions(ServedCopy& copy, ChangeRequest request) {

@@ -203,6 +203,7 @@ Task<Result<ApplyReply>> ApplyBatches(ClientPort& port, const ApplyRequest& requ
                                  apply_batch);
   // A failure can depend on uncommitted writes too.
   CO_RETURN_IF_ERROR(co_await term.WaitForCommit());
+  port.context.runtime.ReachProbe("following.batches_committed");
   co_return reply;
 }
 

@@ -15,7 +15,11 @@ namespace pinkv {
 inline constexpr size_t kMaxSourcePositionBytes = 1024;
 
 // The numbers of both enumerations are stored.
-enum class SourceKind : uint8_t { kImport, kStandby };
+enum class SourceKind : uint8_t {
+  kImport,
+  kStandby,
+  kRetired,  // The cluster's standby has been promoted. The session has no follower.
+};
 enum class SessionState : uint8_t { kFollowing, kFinished, kAborted };
 
 // An ended session stays with its slots, so that a delayed request cannot begin it again.

@@ -5,6 +5,10 @@
 namespace pinkv {
 
 std::unexpected<Error> MakeFollowingError(SourceKind kind) {
+  if (kind == SourceKind::kRetired) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the cluster takes no writes, because its standby has been promoted");
+  }
   const bool is_standby = kind == SourceKind::kStandby;
   return MakeError(ErrorCode::kPermissionDenied,
                    "the cluster {}, and takes writes after 'pinkv {}'",
@@ -31,6 +35,14 @@ Status SourceTable::CheckNotFollowing(const SlotSet& slots) const {
     }
   }
   return {};
+}
+
+Status SourceTable::CheckLoaded(SlotId slot) const {
+  if (!IsFollowing(slot) || positions_.contains(slot) ||
+      FindSession(slot)->kind != SourceKind::kStandby) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInProgress, "the standby has not loaded slot {} yet", slot);
 }
 
 std::optional<SourceState> SourceTable::ExportSlots(const SlotSet& slots) const {

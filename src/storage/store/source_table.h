@@ -28,6 +28,8 @@ class SourceTable {
   const SlotPosition* FindPosition(SlotId slot) const;
   // Fails with MakeFollowingError if one of `slots` follows.
   Status CheckNotFollowing(const SlotSet& slots) const;
+  // Fails with kInProgress if `slot` is a standby's, and has no position yet.
+  Status CheckLoaded(SlotId slot) const;
   // Nullopt if none of `slots` has a session.
   std::optional<SourceState> ExportSlots(const SlotSet& slots) const;
 

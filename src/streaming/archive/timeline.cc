@@ -205,6 +205,19 @@ std::vector<RestorePlan> Timeline::PlanAvailableSlots(const SlotSet& slots, Unix
   return plans;
 }
 
+std::vector<RestorePlan> Timeline::PlanLatestStates(SlotSet slots) const {
+  std::vector<Coverage> coverages = coverages_;
+  std::ranges::sort(coverages, std::greater(),
+                    [](const Coverage& coverage) { return coverage.interval.until; });
+  std::vector<RestorePlan> plans;
+  for (const auto& [interval, plan] : coverages) {
+    if ((plan.slots & slots).empty()) continue;
+    plans.push_back({plan.slots & slots, plan.shard, plan.snapshot, plan.pieces, interval.until});
+    slots = slots - plan.slots;
+  }
+  return plans;
+}
+
 UnixMillis Timeline::FindOldestNeededTime(UnixMillis time) const {
   UnixMillis min_time = time;
   for (const auto& [interval, plan] : coverages_) {

@@ -48,6 +48,8 @@ class Timeline {
   std::vector<TimeInterval> ListIntervals(const SlotSet& slots) const;
   // Disjoint plans for those of `slots` that can be restored at `time`.
   std::vector<RestorePlan> PlanAvailableSlots(const SlotSet& slots, UnixMillis time) const;
+  // Disjoint plans for those of `slots` that can be restored, each at its own latest time.
+  std::vector<RestorePlan> PlanLatestStates(SlotSet slots) const;
   // Restores to `time` or later read no snapshot or batch from before the result.
   UnixMillis FindOldestNeededTime(UnixMillis time) const;
   // Fails with kInvalidArgument, and names the nearest restorable times, unless the plans have all

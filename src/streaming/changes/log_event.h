@@ -21,6 +21,7 @@ struct LogEvent {
   // One batch: whole transactions, also of other slots, which end at the address of `end`.
   std::string_view records{};
   SlotSet flushed_slots{};  // All their keys are deleted.
+  SlotSet retired_slots{};  // They take no more writes, because a standby has been promoted.
   std::optional<SlotReset> reset{};
 };
 

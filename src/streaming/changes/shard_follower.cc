@@ -163,6 +163,10 @@ Status ShardFollower::ApplyShardChange(const LogObject& object, const Batch& bat
   }
   AddReset(event, track.slots & change->imported_slots, ResetCause::kRestore);
   if (change->loss) AddReset(event, track.slots & change->loss->lost_slots, ResetCause::kRecovery);
+  if (change->source && change->source->session.kind == SourceKind::kRetired &&
+      change->source->session.state == SessionState::kFollowing) {
+    event.retired_slots = track.slots & change->source->slots;
+  }
   if (!change->dropped_slots.empty()) {
     event.flushed_slots = track.slots & (change->dropped_slots - change->imported_slots);
   }

@@ -14,10 +14,6 @@ using archive::RestorePlan;
 
 // Each node limits its own restores.
 constexpr size_t kConcurrentShardCount = 512;
-// They bound the scratch space and the work that a failover repeats. Each run with a log reads all
-// of that log, so those runs are larger.
-constexpr uint64_t kTargetRunBytes = 4 * kGiB;
-constexpr uint64_t kTargetReplayRunBytes = 32 * kGiB;
 
 // Divides plans into runs, by the sizes of their slots.
 class RunPlanner {
@@ -47,9 +43,9 @@ class RunPlanner {
   RestorePlan PlanNextRun(const SlotSet& slots) const {
     RestorePlan run = *std::ranges::find_if(
         plans_, [&](const RestorePlan& plan) { return !(plan.slots & slots).empty(); });
-    run.slots = SelectRestoreRun(run.slots & slots,
-                                 run.pieces.empty() ? kTargetRunBytes : kTargetReplayRunBytes,
-                                 std::bind_front(&RunPlanner::CountBytes, this));
+    run.slots = SelectRestoreRun(
+        run.slots & slots, run.pieces.empty() ? kTargetArchiveRunBytes : kTargetReplayRunBytes,
+        std::bind_front(&RunPlanner::CountBytes, this));
     return run;
   }
 

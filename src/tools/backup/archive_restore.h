@@ -10,6 +10,11 @@
 
 namespace pinkv {
 
+// They bound the scratch space and the work that a failover repeats. Each run with a log reads all
+// of that log, so those runs are larger.
+inline constexpr uint64_t kTargetArchiveRunBytes = 4 * kGiB;
+inline constexpr uint64_t kTargetReplayRunBytes = 32 * kGiB;
+
 // By default, the latest restorable time or the newest backup.
 struct ArchiveSelection {
   SlotSet slots = SlotSet::All();

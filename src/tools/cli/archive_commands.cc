@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/metadata/json.h"
+#include "node/standby/standby_formats.h"
 #include "streaming/archive/time_text.h"
 #include "streaming/archiver/uploader.h"
 #include "tools/cli/backup_commands.h"
@@ -149,6 +150,10 @@ std::string FormatStatusText(const Json& status) {
     text += fmt::format("Restorable from {} until {}\n", get_text(interval, "from"),
                         get_text(interval, "until"));
   }
+  if (!status.at("promoted_at").is_null()) {
+    text += fmt::format("A standby was promoted at {}. Writes after that are a separate history\n",
+                        get_text(status, "promoted_at"));
+  }
   const Json* slowest = nullptr;
   for (const Json& shard : status.at("shards")) {
     for (const Json& gap : shard.at("gaps")) {
@@ -171,6 +176,8 @@ std::string FormatStatusText(const Json& status) {
 Task<Status> PrintStatus(Archive& source, Json status, bool prints_json) {
   CO_ASSIGN_OR_RETURN(const archive::Catalog catalog, co_await LoadCatalogAndWarn(source));
   status.update(DescribeArchive(source, catalog));
+  CO_ASSIGN_OR_RETURN(const auto mark, co_await standby::FindPromotionMark(source));
+  status["promoted_at"] = mark ? Json(FormatTime(mark->time)) : Json();
   PrintText(stdout, "{}", prints_json ? FormatJson(status, 2) + "\n" : FormatStatusText(status));
   co_return {};
 }
@@ -186,6 +193,12 @@ Task<Status> RunArchiveStart(ClusterClient& client, ArchiveStartOptions options)
   CO_ASSIGN_OR_RETURN(
       const auto target,
       co_await OpenArchiveForWriting(client, options.location, archive::ArchiveKind::kContinuous));
+  CO_ASSIGN_OR_RETURN(const auto mark, co_await standby::FindPromotionMark(*target));
+  if (mark) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a standby of {} was promoted at {}; start the archive at another URL",
+                        options.location.url, FormatTime(mark->time));
+  }
   CO_ASSIGN_OR_RETURN(const auto previous, co_await FindLatestInterval(*target));
   const ObjectLocation& location = target->location();
   const ArchiveSettings settings{.archive_id = target->root().archive_id,

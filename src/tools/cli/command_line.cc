@@ -51,6 +51,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   DefineAdminSubcommands(registry);
   DefineRecoverySubcommands(registry);
   DefineBackupSubcommands(registry);
+  DefineStandbySubcommands(registry);
   DefineArchiveSubcommands(registry);
   DefineImportSubcommands(registry);
   DefineFeedSubcommands(registry);

@@ -15,6 +15,8 @@ void DefineAdminSubcommands(CommandRegistry& registry);
 void DefineRecoverySubcommands(CommandRegistry& registry);
 // flush, backup, restore
 void DefineBackupSubcommands(CommandRegistry& registry);
+// standby
+void DefineStandbySubcommands(CommandRegistry& registry);
 // archive
 void DefineArchiveSubcommands(CommandRegistry& registry);
 // import

@@ -1,5 +1,6 @@
 #include "tools/ingest/following.h"
 
+#include "storage/store/source_table.h"
 #include "tools/ingest/session_requests.h"
 
 namespace pinkv {
@@ -29,6 +30,7 @@ Task<Status> CallOwners(const ClusterAccess& cluster, SlotSet slots,
 }
 
 std::string_view GetKindName(SourceKind kind) {
+  if (kind == SourceKind::kRetired) return "retirement";
   return kind == SourceKind::kImport ? "import" : "standby";
 }
 
@@ -44,7 +46,8 @@ Task<Status> EndSession(const ClusterAccess& cluster, SourceKind kind, SessionSt
                         GetKindName(kind), finishes ? "aborted" : "finished");
   }
   const SlotSet unrelated_slots = ~status.GetSlots(SessionState::kFollowing);
-  if (finishes && status.GetSlots(state).empty() && !unrelated_slots.empty()) {
+  if (finishes && kind != SourceKind::kRetired && status.GetSlots(state).empty() &&
+      !unrelated_slots.empty()) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "slots {} are not part of the {}; start it again",
                         unrelated_slots.ToString(), GetKindName(kind));
@@ -75,10 +78,13 @@ SlotSet FollowingStatus::GetSlots(SessionState state) const {
   return slots;
 }
 
-Task<Result<FollowingStatus>> FetchFollowingStatus(const ClusterAccess& cluster, SlotSet slots) {
+Task<Result<FollowingStatus>> FetchFollowingStatus(const ClusterAccess& cluster, SlotSet slots,
+                                                   bool has_positions) {
   FollowingStatus status;
   const auto add_reply = [&](following::StateReply reply) -> Result<SlotSet> {
     status.key_count += reply.key_count;
+    status.slots_without_position = status.slots_without_position | reply.slots_without_position;
+    if (reply.standby) status.standbys.push_back(std::move(*reply.standby));
     std::ranges::move(reply.state.sessions, std::back_inserter(status.sessions));
     for (SlotPosition& entry : reply.state.positions) {
       status.sequences[entry.slot] = entry.sequence;
@@ -88,7 +94,8 @@ Task<Result<FollowingStatus>> FetchFollowingStatus(const ClusterAccess& cluster,
   };
   CO_RETURN_IF_ERROR(co_await CallOwners<following::StateReply>(
       cluster, std::move(slots),
-      [](SlotSet part) { return following::StateRequest{std::move(part)}; }, add_reply));
+      [&](SlotSet part) { return following::StateRequest{std::move(part), has_positions}; },
+      add_reply));
   co_return status;
 }
 
@@ -99,7 +106,7 @@ Task<Status> ChangeSessionsByOwner(const ClusterAccess& cluster, following::Chan
     shard_request.change.slots = std::move(part);
     return shard_request;
   };
-  const auto handle_reply = [&](following::ChangeReply reply) -> Result<SlotSet> {
+  const auto handle_reply = [&](const following::ChangeReply& reply) -> Result<SlotSet> {
     if (!reply.refusal) return reply.slots;
     refusal = reply.refusal;
     // This code ends the retries.
@@ -110,13 +117,15 @@ Task<Status> ChangeSessionsByOwner(const ClusterAccess& cluster, following::Chan
   co_return refusal ? std::unexpected(*refusal) : status;
 }
 
-Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::string source) {
+Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::string source,
+                            bool replaces_keys) {
   CO_ASSIGN_OR_RETURN(const FollowingStatus status, co_await FetchFollowingStatus(cluster));
   const std::optional<SourceSession> latest = status.FindLatestSession();
-  const bool joins = latest && latest->state == SessionState::kFollowing;
+  const bool joins = latest && latest->state == SessionState::kFollowing &&
+                     (latest->kind != SourceKind::kRetired || !replaces_keys);
   if (joins && latest->kind != kind) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "the cluster has a running {} of {}",
-                        GetKindName(latest->kind), latest->source);
+    co_return MakeError(ErrorCode::kInvalidArgument, "{}",
+                        MakeFollowingError(latest->kind).error());
   }
   const bool is_finishing = !status.GetSlots(SessionState::kFinished).empty();
   if (joins && (is_finishing || !status.GetSlots(SessionState::kAborted).empty())) {
@@ -124,17 +133,21 @@ Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::
                         "the {} is partly {}; repeat the command that ends it", GetKindName(kind),
                         is_finishing ? "finished" : "aborted");
   }
-  if (!joins && status.key_count > 0) {
+  if (!joins && !replaces_keys && status.key_count > 0) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the {} needs an empty cluster, but this one has {} keys",
                         GetKindName(kind), status.key_count);
   }
   SourceSession session{.number = (latest ? latest->number : 0) + (joins ? 0 : 1),
                         .kind = kind,
-                        .source = joins ? latest->source : std::move(source)};
+                        .source = std::move(source)};
+  if (joins) session.source = latest->source;
+  const SessionAction action =
+      replaces_keys ? SessionAction::kBeginReplacing : SessionAction::kBegin;
   const Status result =
-      co_await ChangeSessionsByOwner(cluster, {SessionAction::kBegin, {SlotSet::All(), session}});
-  if (result || joins || result.error().code != ErrorCode::kInvalidArgument) co_return result;
+      co_await ChangeSessionsByOwner(cluster, {action, {SlotSet::All(), session}});
+  if (result || joins || replaces_keys || result.error().code != ErrorCode::kInvalidArgument)
+    co_return result;
   // A client has written meanwhile. The slots that have closed were empty.
   session.state = SessionState::kAborted;
   CO_RETURN_IF_ERROR(

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/store/source_state.h"
+#include "server/following/messages.h"
 #include "tools/backup/cluster_access.h"
 
 namespace pinkv {
@@ -24,15 +24,21 @@ struct FollowingStatus {
   std::map<SlotId, std::string> positions;  // Without the empty ones.
   std::map<SlotId, uint64_t> sequences;     // Without those that are 0.
   uint64_t key_count = 0;                   // Includes expired keys that are still stored.
+  SlotSet slots_without_position;
+  std::vector<following::StandbyProgress> standbys;
 };
 
-// Includes everything that was committed before the call.
+// Includes everything that was committed before the call. Without `has_positions` it omits the
+// positions and the sequences.
 Task<Result<FollowingStatus>> FetchFollowingStatus(const ClusterAccess& cluster,
-                                                   SlotSet slots = SlotSet::All());
+                                                   SlotSet slots = SlotSet::All(),
+                                                   bool has_positions = true);
 
 // Closes every slot to clients' writes. Fails with kInvalidArgument if the cluster has keys or is
 // below format level 5. It joins a running session of `kind`, which keeps its own `source`.
-Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::string source);
+// With `replaces_keys` the cluster may have keys, and may be retired.
+Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::string source,
+                            bool replaces_keys = false);
 // Opens the slots with the data that they have, and fails their writers with kAborted.
 Task<Status> FinishFollowing(const ClusterAccess& cluster, SourceKind kind);
 // The same, but it deletes their keys. Fails with kInvalidArgument once a slot has finished.

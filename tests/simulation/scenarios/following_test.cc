@@ -242,6 +242,19 @@ TEST(FollowingScenario, FailingTransactionStopsTheWriterAndHasNoEffect) {
   }
 }
 
+TEST(FollowingScenario, TransactionWhoseReplyIsLostCommitsOnce) {
+  FollowingRun scenario("lost reply");
+  const std::string key = scenario.MakeKey("k");
+  const auto writer = scenario.BeginAndAttach();
+  scenario.faults().RunAtProbe("following.batches_committed", [&](SimulatedNode& node) {
+    scenario.InjectFault(FaultKind::kPowerLoss, node, 1s);
+  });
+  ASSERT_TRUE(scenario.Apply(*writer, {{"INCR", key}}));
+  EXPECT_EQ(scenario.GetProbeCount("following.transaction_repeated"), 1);
+  scenario.WaitUntilSettled();
+  EXPECT_EQ(scenario.CallKeyOwner({"GET", key}), "1");
+}
+
 // Transaction i of the source is on key group i modulo kGroupCount. Repeating, omitting or
 // reordering one changes the result.
 class CountingImporter {
@@ -309,7 +322,6 @@ TEST(FollowingScenario, EachTransactionCommitsOnceThroughFaultsAndMigrations) {
                                   FaultKind::kPartition, FaultKind::kConnectionReset,
                                   FaultKind::kLinkDelay, FaultKind::kEmptyDisk,
                                   FaultKind::kClockJump, FaultKind::kShutdown};
-  uint64_t repetition_count = 0;
   for (int variant = 0; variant < 6; ++variant) {
     FollowingRun scenario(fmt::format("faults {}", variant), {.node_count = 5});
     SeededRandom& random = scenario.random();
@@ -349,9 +361,7 @@ TEST(FollowingScenario, EachTransactionCommitsOnceThroughFaultsAndMigrations) {
       }
     }
     ASSERT_TRUE(scenario.Finish());
-    repetition_count += scenario.GetProbeCount("following.transaction_repeated");
   }
-  EXPECT_GT(repetition_count, 0);
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ TEST(Level5RecordTest, EncodingIsStableAndRejectsEveryTruncation) {
       {AnnotationRecord{kSlot, AnnotationKind::kMembersOfKey, ValueType::kList, 300, "k"},
        "0a 00 0201 06 04 ac02 016b"},
       {AnnotationRecord{kSlot, AnnotationKind{200}}, "0a 00 0201 c8 00 00 00"},
+      {SourcePositionRecord{kSlot, 300, "p"}, "0c 00 0201 ac02 01 70"},
       {WatchRecord{kSlot, "p"}, "0b 00 0201 0170"}};
   for (const auto& [record, hex] : cases) {
     SCOPED_TRACE(hex);

@@ -1,0 +1,100 @@
+#include "node/standby/event_encoder.h"
+
+#include <vector>
+
+#include "server/following/source_transactions.h"
+#include "streaming/changes/redis_commands.h"
+
+namespace pinkv::standby {
+namespace {
+
+// The earliest one that a following slot stores.
+constexpr std::string_view kTemporaryDeadline = "2";
+
+void AppendWords(std::string& output, std::initializer_list<std::string_view> arguments) {
+  following::AppendCommand(output, arguments);
+}
+
+void AppendChange(std::string& output, const changes::Change& change) {
+  VisitRedisCommands(change, [&](std::span<const std::string_view> arguments) {
+    if (change.operation != changes::Operation::kSetPending) {
+      return following::AppendCommand(output, arguments);
+    }
+    // A copied stream may have a pending entry whose stream entry is deleted.
+    std::vector<std::string_view> claim(arguments.begin(), arguments.end());
+    claim.emplace_back("DELETED");
+    following::AppendCommand(output, claim);
+  });
+}
+
+// The lowest number whose text is in `slot`.
+uint32_t GetHashTag(SlotId slot) {
+  static const std::vector<uint32_t> kTags = [] {
+    std::vector<uint32_t> tags(kSlotCount);
+    for (uint32_t number = 1, missing_count = kSlotCount; missing_count > 0; ++number) {
+      uint32_t& tag = tags[ComputeSlot(std::to_string(number)).value];
+      if (tag != 0) continue;
+      tag = number;
+      --missing_count;
+    }
+    return tags;
+  }();
+  return kTags[slot.value];
+}
+
+}  // namespace
+
+void EventEncoder::AddChange(const changes::Change& change) {
+  OpenSlot& open = open_slots_[change.slot];
+  if (change.is_fill || change.operation == changes::Operation::kCreate) {
+    AddFill(open, change);
+  } else {
+    AppendChange(open.commands, change);
+  }
+}
+
+void EventEncoder::AddFill(OpenSlot& open, changes::Change change) {
+  std::string commands;
+  std::string& name = open.temporary_names[std::string(change.key)];
+  if (change.operation == changes::Operation::kCreate) {
+    name = fmt::format("pinkv-standby:{{{}}}:{}", GetHashTag(change.slot), open.creation_count++);
+    AppendWords(commands, {"DEL", name});
+    AppendWords(open.commands, {"RENAME", name, change.key});
+    AppendWords(open.commands, {"PERSIST", change.key});
+  }
+  change.key = name;
+  AppendChange(commands, change);
+  AppendWords(commands, {"PEXPIREAT", name, kTemporaryDeadline});
+  AddTransaction(change.slot, commands, {});
+}
+
+Task<Status> EventEncoder::WaitForCapacity() {
+  if (is_full()) co_return co_await apply_batches_();
+  co_return {};
+}
+
+void EventEncoder::EndEvent(std::string_view position, const SlotSet& omitted_slots) {
+  for (const auto& [slot, open] : open_slots_) {
+    if (!omitted_slots.Contains(slot)) AddTransaction(slot, open.commands, position);
+  }
+  open_slots_.clear();
+}
+
+void EventEncoder::AddPosition(SlotId slot, std::string_view position) {
+  AddTransaction(slot, {}, position);
+}
+
+EventEncoder::Batches EventEncoder::TakeBatches() {
+  batch_bytes_ = 0;
+  return std::exchange(batches_, {});
+}
+
+void EventEncoder::AddTransaction(SlotId slot, std::string_view commands,
+                                  std::string_view position) {
+  std::string& batch = batches_[slot];
+  batch += commands;
+  following::AppendTransactionEnd(batch, position);
+  batch_bytes_ += commands.size() + position.size();
+}
+
+}  // namespace pinkv::standby

@@ -1,0 +1,54 @@
+// Turns the changes of log events into a source's transactions: one for each event and slot.
+//
+// A new collection can exceed any transaction. It is therefore filled beforehand, in transactions
+// of their own, under a temporary name, and the event's transaction renames it. A repetition starts
+// it again. Its deadline has passed, so one that is left behind expires at the promotion.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/slots.h"
+#include "streaming/changes/change.h"
+
+namespace pinkv::standby {
+
+class EventEncoder final : public changes::ChangeSink {
+ public:
+  using Batches = std::map<SlotId, std::string>;
+
+  // `apply_batches` is called during an event if its fills are large. It calls TakeBatches.
+  explicit EventEncoder(std::function<Task<Status>()> apply_batches)
+      : apply_batches_(std::move(apply_batches)) {}
+
+  void AddChange(const changes::Change& change) override;
+  Task<Status> WaitForCapacity() override;
+  // Ends the transactions of the event, and discards those of `omitted_slots`.
+  void EndEvent(std::string_view position, const SlotSet& omitted_slots);
+  // Adds a transaction without commands.
+  void AddPosition(SlotId slot, std::string_view position);
+
+  bool is_full() const { return batch_bytes_ >= kMaxBatchBytes; }
+  // The ended transactions, as in server/following/source_transactions.h.
+  Batches TakeBatches();
+
+ private:
+  static constexpr size_t kMaxBatchBytes = 4 * kMiB;
+
+  struct OpenSlot {
+    std::string commands;
+    std::map<std::string, std::string, std::less<>> temporary_names{};  // Of the latest fills.
+    size_t creation_count = 0;
+  };
+
+  void AddFill(OpenSlot& open, changes::Change change);
+  void AddTransaction(SlotId slot, std::string_view commands, std::string_view position);
+
+  std::function<Task<Status>()> apply_batches_;
+  std::map<SlotId, OpenSlot> open_slots_;
+  Batches batches_;
+  size_t batch_bytes_ = 0;
+};
+
+}  // namespace pinkv::standby
