@@ -184,8 +184,9 @@ class Finisher {
         if (!progress) continue;
         const bool has_same_history =
             progress->replication_id == primary.replication.replication_id;
-        state += Encode(std::tuple(progress->phase, progress->work_done,
-                                   has_same_history ? progress->applied_offset : 0));
+        state +=
+            Encode(std::tuple(progress->phase, progress->work_done, progress->loaded_command_count,
+                              has_same_history ? progress->applied_offset : 0));
       }
       if (!first_cause) co_return status;
       if (std::exchange(previous_state, state) != state) advance_time = runtime_.Now();

@@ -66,8 +66,7 @@ std::string_view GetStateName(ImportState state) {
 }
 
 std::string_view GetPhaseName(ImportPhase phase) {
-  constexpr std::array kNames = {"queued",  "receiving",   "checking",
-                                 "loading", "catching-up", "following"};
+  constexpr std::array kNames = {"waiting", "loading", "catching-up", "following"};
   return kNames.at(std::to_underlying(phase));
 }
 

@@ -34,7 +34,7 @@ struct ImportTotals {
 
   uint64_t slot_count = 0;
   uint64_t loaded_key_count = 0;
-  uint64_t total_key_count = 0;  // Without the snapshots that are not checked yet.
+  uint64_t total_key_count = 0;  // Without the shards that wait.
   uint64_t lag_bytes = 0;
   uint64_t lag_millis = 0;
   std::optional<uint64_t> remaining_millis;

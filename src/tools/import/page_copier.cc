@@ -145,8 +145,8 @@ Task<Status> PageCopier::LoadPayload(const ScannedKey& key, std::string_view pay
     const Result<bool> result = converter_.ConvertPart(load_command);
     if (!result) problems_.Add(key.name, result.error().message);
     is_complete = result.value_or(true);
-    if (!writer_.ingest_writer().HasCapacity()) {
-      CO_RETURN_IF_ERROR(co_await writer_.ingest_writer().WaitForCapacity());
+    if (!writer_.HasLoadCapacity()) {
+      CO_RETURN_IF_ERROR(co_await writer_.WaitForLoadCapacity());
     }
   }
   co_return {};
@@ -176,7 +176,7 @@ Task<Status> PageCopier::CopyInParts(const ScannedKey& key) {
       problems_.Add(key.name, status.error().message);
       co_return {};
     }
-    CO_RETURN_IF_ERROR(co_await writer_.ingest_writer().WaitForCapacity());
+    CO_RETURN_IF_ERROR(co_await writer_.WaitForLoadCapacity());
   }
   EmitDeadline(load_command, key.name, key.deadline);
   co_return {};

@@ -69,8 +69,8 @@ Task<Result<ReplicaLink::Reply>> ReplicaLink::Synchronize(std::string replicatio
                       connection_.endpoint().ToString(), error);
 }
 
-Task<Status> ReplicaLink::ReceiveSnapshot(SpoolFile& file, uint64_t& received_bytes,
-                                          uint64_t& total_bytes) {
+Task<Status> ReplicaLink::ReceiveSnapshot(
+    absl::FunctionRef<Status(std::string_view)> append_bytes) {
   CO_ASSIGN_OR_RETURN(const std::string line, co_await ReceiveLine());
   std::string_view marker = line;
   const bool has_marker = ConsumePrefix(marker, "$EOF:");
@@ -78,17 +78,16 @@ Task<Status> ReplicaLink::ReceiveSnapshot(SpoolFile& file, uint64_t& received_by
   if (has_marker ? marker.size() != kEndMarkerBytes : !line.starts_with('$') || size <= 0) {
     co_return MakeProtocolError(line);
   }
-  total_bytes = size;
+  uint64_t remaining_size = size;
   for (Socket& socket = connection_.socket();;) {
     const std::string_view input = socket.input();
     // Nothing follows the marker until the first acknowledgement.
-    const bool is_complete =
-        has_marker ? input.ends_with(marker) : input.size() >= total_bytes - file.size();
+    const bool is_complete = has_marker ? input.ends_with(marker) : input.size() >= remaining_size;
     const size_t part_size = has_marker ? input.size() - std::min(input.size(), kEndMarkerBytes)
-                                        : std::min(input.size(), total_bytes - file.size());
-    CO_RETURN_IF_ERROR(file.Append(input.substr(0, part_size)));
+                                        : std::min(input.size(), remaining_size);
+    CO_RETURN_IF_ERROR(append_bytes(input.substr(0, part_size)));
     socket.Consume(has_marker && is_complete ? input.size() : part_size);
-    received_bytes = file.size();
+    if (!has_marker) remaining_size -= part_size;
     if (is_complete) co_return {};
     CO_RETURN_IF_ERROR(co_await connection_.ReceiveBytes());
   }

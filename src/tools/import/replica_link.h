@@ -1,11 +1,12 @@
 // A connection on which this process is a replica of one Redis or Valkey server.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
 
-#include "tools/import/spool.h"
 #include "tools/redis/redis_connection.h"
 
 namespace pinkv {
@@ -24,8 +25,7 @@ class ReplicaLink {
   // Both fail with kPermissionDenied if the server refuses PSYNC.
   Task<Result<Reply>> RequestSnapshot();
   Task<Result<Reply>> RequestStream(std::string replication_id, uint64_t received_offset);
-  // `total_bytes` is set unless the server sends the snapshot while it creates it.
-  Task<Status> ReceiveSnapshot(SpoolFile& file, uint64_t& received_bytes, uint64_t& total_bytes);
+  Task<Status> ReceiveSnapshot(absl::FunctionRef<Status(std::string_view)> append_bytes);
   // The server needs one to start the stream, and then one every few seconds.
   void SendAcknowledgement(uint64_t offset);
 

@@ -11,10 +11,6 @@ namespace {
 // Also the precision of the deadlines that Redis 6 replicates as TTLs.
 constexpr Duration kSampleInterval = 100ms;
 constexpr uint64_t kMaxCaughtUpLagMillis = 500;
-// A pass over a snapshot yields after either.
-constexpr int kStepsPerYield = 1024;
-constexpr size_t kBytesPerYield = 128 * kKiB;
-constexpr int kYieldsPerPageRelease = 128;
 
 }  // namespace
 
@@ -26,28 +22,30 @@ Task<Status> ShardFollower::RunAttempt() {
   samples_.clear();
   is_streaming_ = false;
   link_.reset();
+  snapshot_.reset();
   co_return co_await Race(runtime(), Replicate(), SampleOffsets());
 }
 
 Task<Status> ShardFollower::Replicate() {
   CO_RETURN_IF_ERROR(co_await writer().CommitProgress());
-  std::optional<Snapshot> snapshot;
-  if (!progress().is_loaded()) {
-    CO_ASSIGN_OR_RETURN(snapshot, co_await ObtainSnapshot());
+  Semaphore::Permit permit;
+  if (!progress().is_loaded()) permit = co_await context_.snapshot_permits.Acquire();
+  while (permit && !snapshot_) {
+    const Status status = co_await RunWhilePrimary(primary(), RequestSnapshot(primary()));
+    if (!status) CO_RETURN_IF_ERROR(co_await DelayRetry(status.error()));
   }
-  co_return co_await Race(runtime(), ReceiveStream(), ApplySnapshotAndStream(std::move(snapshot)));
+  co_return co_await Race(runtime(), ReceiveSnapshotAndStream(),
+                          ApplySnapshotAndStream(std::move(permit), received_offset_));
 }
 
-uint64_t ShardFollower::UpdateProgress() {
+void ShardFollower::UpdateProgress() {
   ShardProgress& progress = this->progress();
   if (link_ && is_streaming_) link_->SendAcknowledgement(progress.applied_offset);
-  if (!progress.is_loaded()) {
-    return progress.work_total - std::min(progress.work_done, progress.work_total);
-  }
+  if (!progress.is_loaded()) return;
   while (samples_.size() > 1 && samples_.front().offset <= progress.applied_offset) {
     samples_.pop_front();
   }
-  if (samples_.empty()) return 0;
+  if (samples_.empty()) return;
   const bool is_behind = samples_.back().offset > progress.applied_offset;
   progress.lag_bytes = is_behind ? samples_.back().offset - progress.applied_offset : 0;
   progress.lag_millis =
@@ -57,7 +55,6 @@ uint64_t ShardFollower::UpdateProgress() {
       progress.applied_offset >= first_sampled_offset_) {
     progress.phase = ImportPhase::kFollowing;
   }
-  return progress.lag_bytes;
 }
 
 Task<Result<ReplicationInfo>> ShardFollower::OpenLink(Endpoint primary) {
@@ -75,33 +72,30 @@ Task<Result<ReplicationInfo>> ShardFollower::OpenLink(Endpoint primary) {
   co_return info;
 }
 
-Task<Result<ShardFollower::Snapshot>> ShardFollower::ObtainSnapshot() {
-  Semaphore::Permit permit = co_await context_.snapshot_permits.Acquire();
-  progress().phase = ImportPhase::kReceiving;
-  while (true) {
-    Result<Snapshot> snapshot = co_await RunWhilePrimary(primary(), ReceiveSnapshot(primary()));
-    if (snapshot) {
-      snapshot->permit = std::move(permit);
-      co_return snapshot;
-    }
-    link_.reset();
-    CO_RETURN_IF_ERROR(co_await DelayRetry(snapshot.error()));
-  }
-}
-
-Task<Result<ShardFollower::Snapshot>> ShardFollower::ReceiveSnapshot(Endpoint primary) {
+Task<Status> ShardFollower::RequestSnapshot(Endpoint primary) {
   CO_ASSIGN_OR_RETURN(SpoolFile file, SpoolFile::Create(context_.spool_directory));
+  CO_RETURN_IF_ERROR(file.Map());
   CO_RETURN_IF_ERROR(co_await OpenLink(primary));
+  CO_ASSIGN_OR_RETURN(progress().total_key_count, co_await FetchKeyCount(link_->connection()));
   CO_ASSIGN_OR_RETURN(const ReplicaLink::Reply reply, co_await link_->RequestSnapshot());
   progress().error.clear();
+  progress().phase = ImportPhase::kLoading;
   progress().replication_id = reply.replication_id;
-  samples_.clear();
-  CO_RETURN_IF_ERROR(
-      co_await link_->ReceiveSnapshot(file, progress().work_done, progress().work_total));
   received_offset_ = reply.snapshot_offset.value_or(0);
-  CO_ASSIGN_OR_RETURN(MappedFile mapping, file.Map());
-  is_streaming_ = true;
-  co_return Snapshot{.file = std::move(mapping), .offset = received_offset_};
+  snapshot_ = std::make_unique<SnapshotLoader>(runtime(), std::move(file), scope_, writer());
+  co_return {};
+}
+
+Task<Status> ShardFollower::ReceiveSnapshotAndStream() {
+  if (snapshot_) {
+    const auto append_bytes = [&](std::string_view bytes) { return snapshot_->AppendBytes(bytes); };
+    const Status status = co_await RunWhilePrimary(link_->connection().endpoint(),
+                                                   link_->ReceiveSnapshot(append_bytes));
+    if (!status) co_return co_await DelayRetry(status.error());
+    snapshot_->MarkComplete();
+    is_streaming_ = true;
+  }
+  co_return co_await ReceiveStream();
 }
 
 Task<Status> ShardFollower::ReceiveStream() {
@@ -155,49 +149,17 @@ Task<Result<bool>> ShardFollower::ContinueStream(Endpoint primary) {
   co_return true;
 }
 
-Task<Status> ShardFollower::ApplySnapshotAndStream(std::optional<Snapshot> snapshot) {
-  if (snapshot) CO_RETURN_IF_ERROR(co_await LoadSnapshot(std::move(*snapshot)));
+Task<Status> ShardFollower::ApplySnapshotAndStream(Semaphore::Permit permit,
+                                                   uint64_t snapshot_offset) {
+  if (snapshot_) CO_RETURN_IF_ERROR(co_await snapshot_->LoadSnapshot(snapshot_offset));
+  snapshot_.reset();
+  permit.reset();
   StreamApplier applier(writer(), scope_);
   const auto get_time = [this](uint64_t offset) { return EstimateWriteTime(offset); };
   while (true) {
     while (spool_.empty()) co_await spool_grown_.Wait();
     CO_RETURN_IF_ERROR(spool_.TakeBytes(applier.input()));
     CO_RETURN_IF_ERROR(co_await applier.ApplyInput(get_time));
-    CO_RETURN_IF_ERROR(co_await writer().ingest_writer().WaitForCapacity());
-  }
-}
-
-// The first pass names every key that pinkv cannot hold, before the slots lose what they have.
-Task<Status> ShardFollower::LoadSnapshot(Snapshot snapshot) {
-  progress().phase = ImportPhase::kChecking;
-  SnapshotReader checker(snapshot.file.bytes(), scope_, /*verifies_checksum=*/true);
-  CO_RETURN_IF_ERROR(co_await ReadSnapshot(snapshot.file, checker, [](SlotId, Arguments) {}));
-  progress().total_key_count = checker.key_count();
-  CO_RETURN_IF_ERROR(co_await writer().BeginSnapshot());
-
-  progress().phase = ImportPhase::kLoading;
-  SnapshotReader loader(snapshot.file.bytes(), scope_, /*verifies_checksum=*/false);
-  CO_RETURN_IF_ERROR(
-      co_await ReadSnapshot(snapshot.file, loader, [&](SlotId slot, Arguments arguments) {
-        writer().LoadCommand(slot, arguments);
-        progress().loaded_key_count = loader.key_count();
-      }));
-  co_return co_await writer().EndSnapshot(ImportPhase::kCatchingUp, snapshot.offset,
-                                          loader.stream_database());
-}
-
-Task<Status> ShardFollower::ReadSnapshot(const MappedFile& file, SnapshotReader& reader,
-                                         SnapshotReader::Sink sink) {
-  progress().work_total = file.bytes().size();
-  for (int yield_count = 1;; ++yield_count) {
-    const size_t end_offset = reader.GetOffset() + kBytesPerYield;
-    for (int step = 0; step < kStepsPerYield && reader.GetOffset() < end_offset; ++step) {
-      CO_ASSIGN_OR_RETURN(const bool is_complete, reader.ReadStep(sink));
-      progress().work_done = reader.GetOffset();
-      if (is_complete) co_return {};
-      if (!writer().ingest_writer().HasCapacity()) break;
-    }
-    if (yield_count % kYieldsPerPageRelease == 0) file.ReleasePages();
     CO_RETURN_IF_ERROR(co_await writer().ingest_writer().WaitForCapacity());
   }
 }

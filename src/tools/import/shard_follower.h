@@ -11,7 +11,7 @@
 
 #include "tools/import/replica_link.h"
 #include "tools/import/shard_import.h"
-#include "tools/import/snapshot_reader.h"
+#include "tools/import/snapshot_loader.h"
 #include "tools/import/source_info.h"
 
 namespace pinkv {
@@ -24,12 +24,6 @@ class ShardFollower final : public ShardImport {
         spool_grown_(context.cluster.runtime) {}
 
  private:
-  struct Snapshot {
-    Semaphore::Permit permit;
-    MappedFile file;
-    uint64_t offset = 0;
-  };
-
   // The source had written the stream up to `offset` at `time`.
   struct OffsetSample {
     uint64_t offset;
@@ -37,29 +31,27 @@ class ShardFollower final : public ShardImport {
   };
 
   Task<Status> RunAttempt() override;
-  uint64_t UpdateProgress() override;
+  void UpdateProgress() override;
   Task<Status> Replicate();
 
   // Sets link_, and returns the server's state from just before.
   Task<Result<ReplicationInfo>> OpenLink(Endpoint primary);
-  Task<Result<Snapshot>> ObtainSnapshot();
-  Task<Result<Snapshot>> ReceiveSnapshot(Endpoint primary);
-  // These two succeed if the source cannot continue the stream.
+  Task<Status> RequestSnapshot(Endpoint primary);
+  // These three succeed if the import needs a new snapshot.
+  Task<Status> ReceiveSnapshotAndStream();
   Task<Status> ReceiveStream();
   Task<Status> ReceiveStreamFrom(Endpoint primary);
   Task<Result<bool>> ContinueStream(Endpoint primary);
 
-  Task<Status> ApplySnapshotAndStream(std::optional<Snapshot> snapshot);
-  Task<Status> LoadSnapshot(Snapshot snapshot);
-  Task<Status> ReadSnapshot(const MappedFile& file, SnapshotReader& reader,
-                            SnapshotReader::Sink sink);
+  Task<Status> ApplySnapshotAndStream(Semaphore::Permit permit, uint64_t snapshot_offset);
 
   Task<Status> SampleOffsets();
   Task<Status> SampleOffsetsOf(Endpoint primary);
   UnixMillis EstimateWriteTime(uint64_t offset) const;
 
   std::unique_ptr<ReplicaLink> link_;
-  bool is_streaming_ = false;  // On `link_`.
+  std::unique_ptr<SnapshotLoader> snapshot_;  // From its request to the end of its load.
+  bool is_streaming_ = false;                 // On `link_`.
   uint64_t received_offset_ = 0;
   StreamSpool spool_;
   Notifier spool_grown_;

@@ -1,5 +1,7 @@
 #include "tools/import/shard_import.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 
 namespace pinkv {
@@ -8,7 +10,8 @@ namespace {
 // `import finish` waits for the next publication.
 constexpr Duration kPublicationInterval = 100ms;
 constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kRateInterval = 10s;
+// A load advances in the steps of SlotSorter, which take long for a large sorted set.
+constexpr Duration kRateInterval = 60s;
 constexpr Duration kFailureStorageTimeout = 10s;
 
 }  // namespace
@@ -65,26 +68,33 @@ Task<Status> ShardImport::PublishPeriodically() {
   while (true) {
     CO_RETURN_IF_ERROR(writer_->ingest_writer().status());
     progress().primary = primary_;
-    EstimateRemainingTime(UpdateProgress());
+    UpdateProgress();
+    EstimateRemainingTime();
     writer_->PublishProgress();
     co_await runtime().Sleep(kPublicationInterval);
   }
 }
 
-void ShardImport::EstimateRemainingTime(uint64_t remaining_work) {
+void ShardImport::EstimateRemainingTime() {
+  ShardProgress& progress = this->progress();
+  const bool is_loading = progress.phase == ImportPhase::kLoading;
+  // The source keeps writing, so catching up advances only as the lag shrinks.
+  const int64_t work_done = is_loading ? static_cast<int64_t>(progress.work_done)
+                                       : -static_cast<int64_t>(progress.lag_bytes);
+  const int64_t work_total = is_loading ? static_cast<int64_t>(progress.work_total) : 0;
   const MonotonicTime now = runtime().Now();
-  work_samples_.push_back({now, progress().phase, remaining_work});
-  while (work_samples_.front().phase != progress().phase ||
+  work_samples_.push_back({now, progress.phase, work_done});
+  while (work_samples_.front().phase != progress.phase ||
          now - work_samples_.front().time > kRateInterval) {
     work_samples_.pop_front();
   }
   const WorkSample& oldest = work_samples_.front();
-  progress().remaining_millis.reset();
-  if (progress().phase == ImportPhase::kFollowing || remaining_work >= oldest.remaining_work)
-    return;
-  progress().remaining_millis = static_cast<uint64_t>(
-      1000 * ToFractionalSeconds(now - oldest.time) * static_cast<double>(remaining_work) /
-      static_cast<double>(oldest.remaining_work - remaining_work));
+  progress.remaining_millis.reset();
+  if (progress.phase == ImportPhase::kFollowing || work_done <= oldest.work_done) return;
+  const double rate =
+      static_cast<double>(work_done - oldest.work_done) / ToFractionalSeconds(now - oldest.time);
+  progress.remaining_millis = static_cast<uint64_t>(
+      1000 * static_cast<double>(std::max<int64_t>(work_total - work_done, 0)) / rate);
 }
 
 Task<Status> ShardImport::DelayRetry(Error error) {

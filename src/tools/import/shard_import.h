@@ -42,8 +42,8 @@ class ShardImport {
   // Has a new writer(). Success starts another attempt, with a new snapshot. A failure with
   // kLimitExceeded or kInProgress also makes the next importer take one.
   virtual Task<Status> RunAttempt() = 0;
-  // Called before the progress is published. Returns the work that is left in the current phase.
-  virtual uint64_t UpdateProgress() = 0;
+  // Called before the progress is published.
+  virtual void UpdateProgress() {}
 
   Runtime& runtime() const { return context_.cluster.runtime; }
   ShardWriter& writer() const { return *writer_; }
@@ -71,12 +71,12 @@ class ShardImport {
   struct WorkSample {
     MonotonicTime time;
     ImportPhase phase;
-    uint64_t remaining_work;
+    int64_t work_done;
   };
 
   Task<Status> AttachWriter();
   Task<Status> PublishPeriodically();
-  void EstimateRemainingTime(uint64_t remaining_work);
+  void EstimateRemainingTime();
   Task<Status> StoreFailure(Error error);
 
   SlotSet slots_;

@@ -11,21 +11,14 @@
 namespace pinkv {
 
 // In their order. The numbers are stored.
-enum class ImportPhase : uint8_t {
-  kQueued,
-  kReceiving,
-  kChecking,
-  kLoading,
-  kCatchingUp,
-  kFollowing
-};
+enum class ImportPhase : uint8_t { kWaiting, kLoading, kCatchingUp, kFollowing };
 
 // The state of one shard of the source. The shard's lowest slot stores it.
 struct ShardProgress {
   // The slots hold a complete snapshot, so the import can continue without another.
   bool is_loaded() const { return phase >= ImportPhase::kCatchingUp; }
 
-  ImportPhase phase = ImportPhase::kQueued;
+  ImportPhase phase = ImportPhase::kWaiting;
   uint64_t layout_digest = 0;
   uint32_t slot_count = 0;
   Endpoint primary;
@@ -37,10 +30,11 @@ struct ShardProgress {
   // Instead, with --scan: the digest of the primary's WriteStatistics before the scan.
   std::optional<uint64_t> write_digest;
 
-  uint64_t total_key_count = 0;  // In the snapshot, or on the primary before the scan.
+  uint64_t total_key_count = 0;  // On the primary before the load; then in a snapshot.
   uint64_t loaded_key_count = 0;
-  uint64_t work_done = 0;  // Bytes of the snapshot, or keys of the scan, in this phase.
-  uint64_t work_total = 0;
+  uint64_t loaded_command_count = 0;
+  uint64_t work_done = 0;   // Bytes of the snapshot, or keys of the scan.
+  uint64_t work_total = 0;  // An estimate.
   uint64_t lag_bytes = 0;
   uint64_t lag_millis = 0;
   std::optional<uint64_t> remaining_millis;  // Of this phase.

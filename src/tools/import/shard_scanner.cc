@@ -1,7 +1,5 @@
 #include "tools/import/shard_scanner.h"
 
-#include <algorithm>
-
 #include "tools/import/page_copier.h"
 
 namespace pinkv {
@@ -26,12 +24,8 @@ Task<Status> ShardScanner::RunAttempt() {
     const Status status = co_await RunWhilePrimary(primary(), CopyAndWatch(primary()));
     CO_RETURN_IF_ERROR(co_await DelayRetry(status.error()));
     // The cancellation may have interrupted the writer.
-    if (!progress().is_loaded() && progress().phase != ImportPhase::kQueued) co_return {};
+    if (!progress().is_loaded() && progress().phase != ImportPhase::kWaiting) co_return {};
   }
-}
-
-uint64_t ShardScanner::UpdateProgress() {
-  return progress().work_total - std::min(progress().work_done, progress().work_total);
 }
 
 // Returns only a failure.

@@ -15,7 +15,6 @@ class ShardScanner final : public ShardImport {
 
  private:
   Task<Status> RunAttempt() override;
-  uint64_t UpdateProgress() override;
 
   Task<Status> CopyAndWatch(Endpoint primary);
   Task<Status> CopyKeys(RedisConnection& connection, const WriteStatistics& statistics);

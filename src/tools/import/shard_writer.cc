@@ -9,6 +9,7 @@ namespace {
 // A longer MULTI block or script is split, far below the limits of a transaction.
 constexpr size_t kMaxTransactionArgumentCount = 16'384;
 constexpr size_t kMaxTransactionArgumentBytes = 4 * kMiB;
+constexpr size_t kLoadedCommandsPerYield = 2048;
 
 }  // namespace
 
@@ -85,16 +86,36 @@ Task<Status> ShardWriter::CommitProgress() {
 
 Task<Status> ShardWriter::BeginSnapshot() {
   snapshot_id_ = static_cast<uint32_t>(runtime_.GetRandom()) | 1;
+  sorter_ = std::make_unique<SlotSorter>();
   return ClearSlots(slots_, 0);
 }
 
-void ShardWriter::LoadCommand(SlotId slot, Arguments arguments) {
-  writer_->AddCommand(slot, arguments);
-  writer_->EndTransaction(slot);
+Task<Status> ShardWriter::WaitForLoadCapacity() {
+  if (sorter_->IsFull()) co_return co_await SendLoadedCommands();
+  co_await runtime_.Yield();
+  co_return writer_->status();
+}
+
+Task<Status> ShardWriter::SendLoadedCommands() {
+  SlotId previous_slot;
+  size_t unsent_count = 0;
+  while (const std::optional<SlotSorter::Entry> entry = sorter_->TakeCommand()) {
+    const bool starts_slot = std::exchange(previous_slot, entry->slot) != entry->slot;
+    if ((++unsent_count > kLoadedCommandsPerYield && starts_slot) || !writer_->HasCapacity()) {
+      CO_RETURN_IF_ERROR(co_await writer_->WaitForCapacity());
+      unsent_count = 0;
+    }
+    writer_->AddCommand(entry->slot, entry->arguments);
+    writer_->EndTransaction(entry->slot);
+    ++progress_.loaded_command_count;
+  }
+  co_return {};
 }
 
 Task<Status> ShardWriter::EndSnapshot(ImportPhase phase, uint64_t offset,
                                       uint64_t stream_database) {
+  CO_RETURN_IF_ERROR(co_await SendLoadedCommands());
+  sorter_.reset();
   CO_RETURN_IF_ERROR(co_await writer_->Flush());
   progress_.phase = phase;
   progress_.applied_offset = offset;

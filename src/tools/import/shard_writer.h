@@ -15,6 +15,7 @@
 #include "runtime/async/synchronization.h"
 #include "server/commands/command.h"
 #include "tools/import/shard_progress.h"
+#include "tools/import/slot_sorter.h"
 #include "tools/ingest/ingest_writer.h"
 
 namespace pinkv {
@@ -38,7 +39,11 @@ class ShardWriter {
 
   // Deletes all keys. Progress that is not loaded must be committed before.
   Task<Status> BeginSnapshot();
-  void LoadCommand(SlotId slot, Arguments arguments);
+  // Buffers the command. Call WaitForLoadCapacity soon after HasLoadCapacity has become false.
+  void LoadCommand(SlotId slot, Arguments arguments) { sorter_->AddCommand(slot, arguments); }
+  bool HasLoadCapacity() const { return !sorter_->IsFull(); }
+  // Always yields.
+  Task<Status> WaitForLoadCapacity();
   // Commits the snapshot as the state at `offset`, and enters `phase`.
   Task<Status> EndSnapshot(ImportPhase phase, uint64_t offset, uint64_t stream_database);
 
@@ -64,6 +69,7 @@ class ShardWriter {
   ShardWriter(Runtime& runtime, std::unique_ptr<IngestWriter> writer, SlotSet slots);
 
   const std::string& EncodePosition(SlotId slot);
+  Task<Status> SendLoadedCommands();
   Task<Status> ClearSlots(SlotSet slots, uint64_t offset);
 
   Runtime& runtime_;
@@ -76,6 +82,7 @@ class ShardWriter {
   std::string published_progress_;
   std::string position_;
 
+  std::unique_ptr<SlotSorter> sorter_;  // During a snapshot.
   std::optional<SlotId> open_slot_;
   size_t open_argument_count_ = 0;
   size_t open_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <utility>
 
+#include "server/commands/errors.h"
 #include "server/commands/rdb_encoding.h"
 #include "server/commands/rdb_field_deadlines.h"
 #include "server/commands/rdb_payload.h"
@@ -39,20 +40,61 @@ void SkipLengths(ByteReader& reader, int count) {
 
 }  // namespace
 
-Result<bool> SnapshotReader::ReadStep(Sink sink) {
-  if (version_ == 0) RETURN_IF_ERROR(ReadHeader());
-  if (GetOffset() - checksum_offset_ >= kChecksumStepBytes) ExtendChecksum(GetOffset());
-  if (!is_in_value_) {
-    const auto opcode = reader_.ReadFixed<uint8_t>();
-    if (opcode >= kKeyMetadataOrSlotImport) return ReadOpcode(opcode);
-    RETURN_IF_ERROR(BeginKey(opcode));
+void SnapshotReader::SetInput(std::string_view prefix, bool is_complete) {
+  input_ = prefix;
+  is_input_complete_ = is_complete;
+}
+
+size_t SnapshotReader::GetOffset() const {
+  return is_in_value_ ? reader_end_offset_ - converter_.remaining().size() : item_offset_;
+}
+
+Result<SnapshotReader::Outcome> SnapshotReader::ReadStep(Sink sink) {
+  if (verifies_checksum_ && item_offset_ - checksum_offset_ >= kChecksumStepBytes) {
+    checksum_ = ExtendRdbChecksum(checksum_, input_.substr(checksum_offset_, kChecksumStepBytes));
+    checksum_offset_ += kChecksumStepBytes;
+    return Outcome::kContinues;
   }
-  RETURN_IF_ERROR(ConvertPart(sink));
-  return false;
+  if (!is_in_value_ && !is_input_complete_ && input_.size() < min_input_size_) {
+    return Outcome::kNeedsInput;
+  }
+  const Result<bool> has_item_ended = is_in_value_ ? ConvertPart(sink) : BeginItem(sink);
+  if (has_item_ended) {
+    if (*has_item_ended) item_offset_ = reader_end_offset_ - reader_.remaining().size();
+    return has_ended_ ? Outcome::kEnd : Outcome::kContinues;
+  }
+  const Error& error = has_item_ended.error();
+  // The bytes may only be missing.
+  if ((error.code == ErrorCode::kCorruption || IsUserError(error)) && !is_reader_complete_) {
+    is_in_value_ = false;
+    min_input_size_ = reader_end_offset_ + (reader_end_offset_ - item_offset_) + 1;
+    return Outcome::kContinues;
+  }
+  if (!is_in_value_) return std::unexpected(error);
+  problems_.Add(key_, fmt::format("{}; the keys after it are unchecked", error));
+  return std::unexpected(problems_.CheckIsEmpty().error());
+}
+
+Result<bool> SnapshotReader::BeginItem(Sink sink) {
+  reader_ = ByteReader(input_.substr(item_offset_));
+  reader_end_offset_ = input_.size();
+  is_reader_complete_ = is_input_complete_;
+  if (item_offset_ == 0) {
+    RETURN_IF_ERROR(ReadHeader());
+    return true;
+  }
+  const auto opcode = reader_.ReadFixed<uint8_t>();
+  if (opcode >= kKeyMetadataOrSlotImport) {
+    RETURN_IF_ERROR(ReadOpcode(opcode));
+    return true;
+  }
+  RETURN_IF_ERROR(BeginKey(opcode));
+  return ConvertPart(sink);
 }
 
 Status SnapshotReader::ReadHeader() {
   const std::string_view header = reader_.ReadBytes(kHeaderBytes);
+  RETURN_IF_ERROR(CheckReader());
   for (const std::string_view magic : {"REDIS", "VALKEY"}) {
     if (header.starts_with(magic) &&
         std::from_chars(header.begin() + magic.size(), header.end(), version_).ptr ==
@@ -67,7 +109,7 @@ Status SnapshotReader::ReadHeader() {
                    kMinVersion);
 }
 
-Result<bool> SnapshotReader::ReadOpcode(uint8_t opcode) {
+Status SnapshotReader::ReadOpcode(uint8_t opcode) {
   switch (opcode) {
     case kKeyMetadataOrSlotImport:
       if (version_ >= kValkeyRdbVersion) return MakeReshardingError("a shard is importing slots");
@@ -109,11 +151,9 @@ Result<bool> SnapshotReader::ReadOpcode(uint8_t opcode) {
       database_ = ReadRdbLength(reader_);
       break;
     default:
-      RETURN_IF_ERROR(ReadTrailer());
-      return true;
+      return ReadTrailer();
   }
-  if (!reader_.ok()) return MakeFormatError();
-  return false;
+  return CheckReader();
 }
 
 Status SnapshotReader::ReadAuxiliaryField() {
@@ -124,75 +164,77 @@ Status SnapshotReader::ReadAuxiliaryField() {
   }
   const std::optional<int64_t> database =
       ParseInteger(ReadRdbString(reader_, key_storage_, memory).value_or(""));
-  if (!database) return MakeFormatError();
-  stream_database_ = std::max<int64_t>(*database, 0);
+  if (!database) reader_.MarkInvalid();
+  stream_database_ = std::max<int64_t>(database.value_or(0), 0);
   return {};
 }
 
 Status SnapshotReader::BeginKey(uint8_t rdb_type) {
   PayloadMemory memory;
   const Result<std::string_view> key = ReadRdbString(reader_, key_storage_, memory);
-  if (!key || !reader_.ok()) return MakeFormatError();
-  key_ = *key;
+  if (!key) reader_.MarkInvalid();
+  RETURN_IF_ERROR(CheckReader());
+  key_ = key.value_or("");
+  slot_.reset();
+  key_problem_.reset();
+  const Result<bool> is_imported = scope_.ImportsDatabase(database_);
+  if (!is_imported) key_problem_ = is_imported.error().message;
+  if (is_imported.value_or(false)) {
+    ASSIGN_OR_RETURN(slot_, scope_.FindSlot(key_));
+    if (const Status status = CheckImportedSize("its name", key_.size(), kMaxKeyBytes); !status) {
+      ReportKey(status.error().message);
+    }
+  }
   converter_.Begin({.name = key_,
-                    .deadline = std::exchange(next_deadline_, kNoExpiry),
+                    .deadline = next_deadline_,
                     .rdb_type = rdb_type,
                     .rdb_version = version_,
                     .bytes = reader_.remaining()});
   is_in_value_ = true;
-  slot_.reset();
-  const Result<bool> is_imported = scope_.ImportsDatabase(database_);
-  if (!is_imported) problems_.Add(key_, is_imported.error().message);
-  if (!is_imported.value_or(false)) return {};
-  ASSIGN_OR_RETURN(slot_, scope_.FindSlot(key_));
-  ++key_count_;
-  if (const Status status = CheckImportedSize("its name", key_.size(), kMaxKeyBytes); !status) {
-    ReportKey(status.error());
-  }
   return {};
 }
 
-Status SnapshotReader::ConvertPart(Sink sink) {
-  const Result<bool> is_complete = converter_.ConvertPart([&](Arguments arguments) {
+Result<bool> SnapshotReader::ConvertPart(Sink sink) {
+  Result<bool> is_complete = converter_.ConvertPart([&](Arguments arguments) {
     if (slot_) sink(*slot_, arguments);
   });
-  if (is_complete) {
-    reader_ = ByteReader(converter_.remaining());
-    is_in_value_ = !*is_complete;
-    return {};
+  if (!is_complete && is_complete.error().code == ErrorCode::kLimitExceeded) {
+    ReportKey(is_complete.error().message);
+    return false;
   }
-  if (is_complete.error().code == ErrorCode::kLimitExceeded) {
-    ReportKey(is_complete.error());
-    return {};
-  }
-  problems_.Add(key_, fmt::format("{}; the keys after it are unchecked", is_complete.error()));
-  return problems_.CheckIsEmpty();
+  if (!is_complete.value_or(false)) return is_complete;
+  reader_ = ByteReader(converter_.remaining());
+  is_in_value_ = false;
+  next_deadline_ = kNoExpiry;
+  if (slot_) ++key_count_;
+  if (key_problem_) problems_.Add(key_, *key_problem_);
+  return true;
 }
 
-void SnapshotReader::ReportKey(const Error& error) {
-  if (std::exchange(slot_, std::nullopt)) problems_.Add(key_, error.message);
-}
-
-void SnapshotReader::ExtendChecksum(size_t end_offset) {
-  const std::string_view bytes = file_.substr(checksum_offset_, end_offset - checksum_offset_);
-  if (verifies_checksum_) checksum_ = ExtendRdbChecksum(checksum_, bytes);
-  checksum_offset_ = end_offset;
+void SnapshotReader::ReportKey(std::string cause) {
+  if (std::exchange(slot_, std::nullopt)) key_problem_ = std::move(cause);
 }
 
 Status SnapshotReader::ReadTrailer() {
-  ExtendChecksum(GetOffset());
   // It is 0 if the source has turned checksums off.
   const auto expected_checksum = reader_.ReadFixed<uint64_t>();
-  if (!reader_.ok() || !reader_.empty()) return MakeFormatError();
-  if (verifies_checksum_ && expected_checksum != 0 && expected_checksum != checksum_) {
-    return MakeError(ErrorCode::kCorruption, "the snapshot does not match its checksum");
+  if (!is_reader_complete_ || !reader_.empty()) reader_.MarkInvalid();
+  RETURN_IF_ERROR(CheckReader());
+  if (verifies_checksum_ && expected_checksum != 0) {
+    const size_t size = input_.size() - kRdbChecksumBytes - checksum_offset_;
+    if (ExtendRdbChecksum(checksum_, input_.substr(checksum_offset_, size)) != expected_checksum) {
+      return MakeError(ErrorCode::kCorruption, "the snapshot does not match its checksum");
+    }
   }
-  return problems_.CheckIsEmpty();
+  RETURN_IF_ERROR(problems_.CheckIsEmpty());
+  has_ended_ = true;
+  return {};
 }
 
-std::unexpected<Error> SnapshotReader::MakeFormatError() const {
-  return MakeError(ErrorCode::kCorruption, "the snapshot of {} bytes is malformed after {} keys",
-                   file_.size(), key_count_);
+Status SnapshotReader::CheckReader() const {
+  if (reader_.ok()) return {};
+  return MakeError(ErrorCode::kCorruption, "the snapshot of {} bytes is malformed at offset {}",
+                   input_.size(), item_offset_);
 }
 
 }  // namespace pinkv

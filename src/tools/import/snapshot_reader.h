@@ -14,42 +14,61 @@
 
 namespace pinkv {
 
-// One pass over a file. It keeps only the current part of one value, so the caller can map a file
-// of any size.
+// One pass over a file, which may still be growing. It keeps only the current part of one value, so
+// the caller can map a file of any size.
+//
+// An item is an opcode with its operands, or a key with its value. One that the input cuts off is
+// read again from its start, and then repeats its commands. So a reader whose commands matter gets
+// only the checked_size() of another one as its input.
 class SnapshotReader {
  public:
   using Sink = absl::FunctionRef<void(SlotId, Arguments)>;
 
-  // Both outlive the reader. With `verifies_checksum`, a mismatch fails the last step.
-  SnapshotReader(std::string_view file, const SourceScope& scope, bool verifies_checksum)
-      : file_(file), reader_(file), scope_(scope), verifies_checksum_(verifies_checksum) {}
+  enum class Outcome { kContinues, kNeedsInput, kEnd };
 
-  // Reads one opcode or one part of a value, and returns true at the end of the file. It goes on
-  // after a key that pinkv cannot hold, and then fails at the end, as KeyProblems does.
-  Result<bool> ReadStep(Sink sink);
+  // `scope` outlives the reader. With `verifies_checksum`, a mismatch fails the last step.
+  SnapshotReader(const SourceScope& scope, bool verifies_checksum)
+      : scope_(scope), verifies_checksum_(verifies_checksum) {}
 
-  // The bytes before this offset are not read again, except for the name of the current key.
-  size_t GetOffset() const { return file_.size() - reader_.remaining().size(); }
+  // `prefix` extends the previous one, at the same address.
+  void SetInput(std::string_view prefix, bool is_complete);
+  // Reads one opcode or one part of a value. It goes on after a key that pinkv cannot hold, and
+  // then fails at the end, as KeyProblems does.
+  Result<Outcome> ReadStep(Sink sink);
+
+  // Of the complete items.
+  size_t checked_size() const { return item_offset_; }
+  // It includes the parts of the current value.
+  size_t GetOffset() const;
   uint64_t key_count() const { return key_count_; }
   // The database that is selected when the replication stream continues.
   uint64_t stream_database() const { return stream_database_; }
 
  private:
+  // These return true at the end of the item.
+  Result<bool> BeginItem(Sink sink);
+  Result<bool> ConvertPart(Sink sink);
+
   Status ReadHeader();
-  Result<bool> ReadOpcode(uint8_t opcode);
+  Status ReadOpcode(uint8_t opcode);
   Status ReadAuxiliaryField();
   Status BeginKey(uint8_t rdb_type);
-  Status ConvertPart(Sink sink);
-  void ReportKey(const Error& error);
-  void ExtendChecksum(size_t end_offset);
+  void ReportKey(std::string cause);
   Status ReadTrailer();
-  std::unexpected<Error> MakeFormatError() const;
+  Status CheckReader() const;
 
-  std::string_view file_;
-  ByteReader reader_;
   const SourceScope& scope_;
   bool verifies_checksum_;
-  uint16_t version_ = 0;  // 0 before the header.
+  std::string_view input_;
+  bool is_input_complete_ = false;
+  size_t item_offset_ = 0;
+  size_t min_input_size_ = 0;  // For the next try of an item. It doubles the item's share.
+  ByteReader reader_{{}};      // Of the current item. It ends where the input did at its start.
+  size_t reader_end_offset_ = 0;
+  bool is_reader_complete_ = false;
+  bool has_ended_ = false;
+
+  uint16_t version_ = 0;
   uint64_t checksum_ = 0;
   size_t checksum_offset_ = 0;
   uint64_t database_ = 0;
@@ -61,7 +80,8 @@ class SnapshotReader {
   bool is_in_value_ = false;
   std::string_view key_;
   std::string key_storage_;
-  std::optional<SlotId> slot_;  // Absent if the key is left out or reported.
+  std::optional<SlotId> slot_;  // Absent if the key is left out, or has a problem.
+  std::optional<std::string> key_problem_;
   ValueConverter converter_;
 };
 

@@ -16,12 +16,11 @@ namespace {
 constexpr size_t kMaxMemoryBytes = 1 * kMiB;
 constexpr size_t kReadBytes = 256 * kKiB;
 constexpr uint64_t kFreeingStepBytes = 16 * kMiB;
+constexpr uint64_t kMappedBytes = 1024 * kGiB;
 
 }  // namespace
 
-void MappedFile::Unmapper::operator()(char* address) const { munmap(address, size); }
-
-void MappedFile::ReleasePages() const { madvise(address_.get(), bytes().size(), MADV_DONTNEED); }
+void SpoolFile::Unmapper::operator()(char* address) const { munmap(address, kMappedBytes); }
 
 Result<SpoolFile> SpoolFile::Create(const std::string& directory) {
   std::string path = directory + "/pinkv-import-XXXXXX";
@@ -33,6 +32,7 @@ Result<SpoolFile> SpoolFile::Create(const std::string& directory) {
 }
 
 Status SpoolFile::Append(std::string_view bytes) {
+  if (mapping_ && size_ + bytes.size() > kMappedBytes) return MakeFileError(EFBIG, "write", name_);
   while (!bytes.empty()) {
     const ssize_t count = write(descriptor_.get(), bytes.data(), bytes.size());
     if (count < 0) return MakeFileError(errno, "write", name_);
@@ -58,12 +58,14 @@ Status SpoolFile::TakeBytes(uint64_t offset, size_t size, std::string& output) {
   return {};
 }
 
-Result<MappedFile> SpoolFile::Map() const {
-  void* address = mmap(nullptr, size_, PROT_READ, MAP_SHARED, descriptor_.get(), 0);
+Status SpoolFile::Map() {
+  void* address = mmap(nullptr, kMappedBytes, PROT_READ, MAP_SHARED, descriptor_.get(), 0);
   if (address == MAP_FAILED) return MakeFileError(errno, "map", name_);
-  madvise(address, size_, MADV_SEQUENTIAL);
-  return MappedFile(static_cast<char*>(address), size_);
+  mapping_.reset(static_cast<char*>(address));
+  return {};
 }
+
+void SpoolFile::ReleasePages() const { madvise(mapping_.get(), size_, MADV_DONTNEED); }
 
 void StreamSpool::Clear() {
   memory_.clear();

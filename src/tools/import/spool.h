@@ -13,23 +13,6 @@
 
 namespace pinkv {
 
-class MappedFile {
- public:
-  MappedFile(char* address, size_t size) : address_(address, Unmapper{size}) {}
-
-  std::string_view bytes() const { return {address_.get(), address_.get_deleter().size}; }
-  // Removes the pages from the process's memory. The bytes stay readable.
-  void ReleasePages() const;
-
- private:
-  struct Unmapper {
-    void operator()(char* address) const;
-    size_t size = 0;
-  };
-
-  std::unique_ptr<char, Unmapper> address_;
-};
-
 class SpoolFile {
  public:
   static Result<SpoolFile> Create(const std::string& directory);
@@ -38,10 +21,18 @@ class SpoolFile {
   Status Append(std::string_view bytes);
   // Appends the bytes to `output`, and frees the disk space before their end.
   Status TakeBytes(uint64_t offset, size_t size, std::string& output);
-  // The mapping may outlive this object.
-  Result<MappedFile> Map() const;
+  // Makes GetMappedBytes valid. Append then fails beyond 1 TiB.
+  Status Map();
+  // The whole file. Its address stays the same when it grows.
+  std::string_view GetMappedBytes() const { return {mapping_.get(), size_}; }
+  // Removes the mapped pages from the process's memory. The bytes stay readable.
+  void ReleasePages() const;
 
  private:
+  struct Unmapper {
+    void operator()(char* address) const;
+  };
+
   SpoolFile(FileDescriptor descriptor, const std::string& directory)
       : descriptor_(std::move(descriptor)), name_("a spool file in " + directory) {}
 
@@ -49,6 +40,7 @@ class SpoolFile {
   std::string name_;  // For messages.
   uint64_t size_ = 0;
   uint64_t freed_size_ = 0;
+  std::unique_ptr<char, Unmapper> mapping_;
 };
 
 // A queue of bytes, of which only the oldest are in memory.

@@ -45,6 +45,7 @@ Result<bool> StreamValueConverter::ConvertPart(CommandSink sink) {
   if (!node_) {
     if (*node_count_ == 0) {
       EmitCounters(sink);
+      nodes_ = ByteReader(following_bytes_);
       return true;
     }
     --*node_count_;
@@ -77,8 +78,8 @@ Status StreamValueConverter::EmitEmptyStream(CommandSink sink) {
   }
   std::string_view groups = reader.remaining();
   RETURN_IF_ERROR(SkipGroups(reader));
-  remaining_ = reader.remaining();
-  groups.remove_suffix(remaining_.size());
+  following_bytes_ = reader.remaining();
+  groups.remove_suffix(following_bytes_.size());
 
   // The lengths before the groups are all 0: the node count, and the metadata that was read above.
   std::string payload = static_cast<char>(rdb_type_) + std::string(has_counters ? 9 : 4, '\0');

@@ -22,8 +22,8 @@ class StreamValueConverter {
   // Emits a bounded number of commands, and returns true after the last. kLimitExceeded means that
   // pinkv cannot hold the stream, and the conversion may go on. Any other error ends it.
   Result<bool> ConvertPart(CommandSink sink);
-  // Afterwards: the bytes that follow the stream.
-  std::string_view remaining() const { return remaining_; }
+  // The bytes that it has not converted. In the end, those that follow the stream.
+  std::string_view remaining() const { return nodes_.remaining(); }
 
  private:
   struct Group {
@@ -49,7 +49,7 @@ class StreamValueConverter {
   StreamId max_deleted_id_;
   uint64_t added_count_ = 0;
   std::vector<Group> uncounted_groups_;  // Redis 6 does not store how many entries they have read.
-  std::string_view remaining_;
+  std::string_view following_bytes_;
 };
 
 }  // namespace pinkv

@@ -34,8 +34,8 @@ Result<bool> ValueConverter::ConvertPart(CommandSink sink) {
   if (stage_ == Stage::kMembers) RETURN_IF_ERROR(ConvertMembers(sink));
   if (stage_ == Stage::kStream && stream_) {
     ASSIGN_OR_RETURN(const bool is_complete, stream_->ConvertPart(sink));
-    if (!is_complete) return false;
     remaining_ = stream_->remaining();
+    if (!is_complete) return false;
     EmitDeadline(sink, key_.name, key_.deadline);
     stage_ = Stage::kEnd;
   }
