@@ -26,6 +26,8 @@ CHANGED_FILES = $(shell git diff --name-only --diff-filter=d $(BASE); \
 NODE_MODULES := $(patsubst %/package-lock.json,%/node_modules/.package-lock.json,\
                   $(wildcard tests/cluster/*/package-lock.json))
 CONDA := build/conda
+REDIS_6_SERVER := build/redis-6.2/bin/redis-server
+REDIS_7_SERVER := build/redis-7.4/bin/redis-server
 REDIS_8_SERVER := build/redis/bin/redis-server
 # The commit of the last release.
 PREVIOUS_RELEASE := 29e7a7d
@@ -73,12 +75,15 @@ cluster-test: all $(NODE_MODULES)
 	$(PYTHON) $(PYTEST) -m 'not conda and not quiet_machine'
 	$(PYTHON) $(PYTEST) -m quiet_machine --numprocesses=$(QUIET_JOBS)
 
-# Compares with Valkey, repeats the client tests with redis-py 7 and valkey-cli, and archives to
-# SeaweedFS.
-compatibility-test: all $(NODE_MODULES) $(CONDA)/installed
+# Compares with Valkey, repeats the client tests with redis-py 7 and valkey-cli, archives to
+# SeaweedFS, and imports from Redis.
+compatibility-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_6_SERVER) $(REDIS_7_SERVER) \
+  $(REDIS_8_SERVER)
 	tools/install-packages test
 	PATH="$(CURDIR)/$(CONDA)/bin:$$PATH" \
 	  PYTHONPATH="$(CURDIR)/$(CONDA)/lib/python3.11/site-packages" \
+	  REDIS_6_SERVER="$(CURDIR)/$(REDIS_6_SERVER)" REDIS_7_SERVER="$(CURDIR)/$(REDIS_7_SERVER)" \
+	  REDIS_8_SERVER="$(CURDIR)/$(REDIS_8_SERVER)" \
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
 
 # The known issues, as expected failures. They skip without root.
@@ -167,6 +172,9 @@ build/%/build/release/pinkv:
 	mkdir -p build/$*
 	git archive $* | tar -x -C build/$*
 	$(MAKE) -C build/$* all PRESET=release
+
+build/redis-%/bin/redis-server:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/build/redis-$*" -c conda-forge redis-server=$*
 
 $(REDIS_8_SERVER):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build/redis" -c conda-forge redis-server=8.8

@@ -1,5 +1,4 @@
 install(FILES alerts.yml dashboard.json pinkv.toml DESTINATION share/pinkv)
-install(PROGRAMS ../tools/copy-keys DESTINATION share/pinkv/tools)
 install(FILES ../README.md DESTINATION share/doc/pinkv)
 install(DIRECTORY ../docs DESTINATION share/doc/pinkv)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Build, Connection, LocalCluster, reserve_ports, wait_until
+from import_support import source, start_importer, start_source  # noqa: F401
 
 # Small sizes make a short test roll segments, take checkpoints and truncate the log.
 DEFAULT_NODE_SETTINGS = {

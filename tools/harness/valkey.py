@@ -22,7 +22,12 @@ class ValkeyServer:
     """It saves nothing, so it is empty after a restart. `environment` is that of Connection."""
 
     def __init__(
-        self, directory: Path, port: int, flags: Sequence[object], environment: Mapping[str, str]
+        self,
+        directory: Path,
+        port: int,
+        flags: Sequence[object],
+        environment: Mapping[str, str],
+        program: str,
     ) -> None:
         directory.mkdir(parents=True)
         self.port = port
@@ -33,7 +38,7 @@ class ValkeyServer:
             ("--port", 0, "--tls-port") if "PINKV_TLS_CA_FILE" in environment else ("--port",)
         )
         self._command = [
-            *(_PROGRAM, "--bind", LOOPBACK_HOST, *port_flags, port, "--dir", directory),
+            *(program, "--bind", LOOPBACK_HOST, *port_flags, port, "--dir", directory),
             *("--save", "", "--repl-diskless-sync-delay", 0, *flags),
         ]
         self._process: subprocess.Popen[bytes] | None = None
@@ -79,12 +84,15 @@ class ValkeyServer:
 
 @contextmanager
 def run_valkey_server(
-    directory: Path, *flags: object, environment: Mapping[str, str] | None = None
+    directory: Path,
+    *flags: object,
+    environment: Mapping[str, str] | None = None,
+    program: str = _PROGRAM,
 ) -> Iterator[ValkeyServer]:
     with reserve_ports(2) as (port, bus_port):
         if "--cluster-enabled" in flags:
             flags = (*flags, "--cluster-port", bus_port)
-        server = ValkeyServer(directory, port, flags, environment or {})
+        server = ValkeyServer(directory, port, flags, environment or {}, program)
         try:
             server.start_server()
             yield server
@@ -94,10 +102,10 @@ def run_valkey_server(
 
 @contextmanager
 def run_valkey_cluster(
-    directory: Path, shard_count: int = 3, replica_count: int = 1
+    directory: Path, shard_count: int = 3, replica_count: int = 1, flags: Sequence[object] = ()
 ) -> Iterator[list[ValkeyServer]]:
     """The primaries come first. Server `index` belongs to shard `index % shard_count`."""
-    flags = ("--cluster-enabled", "yes", "--cluster-node-timeout", 3000)
+    flags = ("--cluster-enabled", "yes", "--cluster-node-timeout", 3000, *flags)
     with ExitStack() as stack:
         servers = [
             stack.enter_context(run_valkey_server(directory / f"valkey{index}", *flags))
