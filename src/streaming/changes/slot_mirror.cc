@@ -61,7 +61,18 @@ Task<Status> SlotMirror::ApplyEvent(const LogEvent& event) {
   co_return co_await scratch_->AppendRecords(selected_records_);
 }
 
-Task<Status> SlotMirror::ScanSlots(SlotSet slots, ChangeSink& sink) {
+Task<Status> SlotMirror::ScanSlots(SlotSet slots, ChangeSink& sink, size_t concurrency) {
+  const std::vector<SlotId> ids = slots.ToVector();
+  const size_t part_count = std::min(ids.size(), concurrency);
+  const auto scan_part = [&](size_t index) {
+    const SlotId first = ids[ids.size() * index / part_count];
+    const SlotId last = ids[ids.size() * (index + 1) / part_count - 1];
+    return ScanPart(slots & SlotSet(first, last), sink);
+  };
+  co_return co_await RunConcurrently(archive_.runtime(), part_count, part_count, scan_part);
+}
+
+Task<Status> SlotMirror::ScanPart(SlotSet slots, ChangeSink& sink) {
   CO_ASSIGN_OR_RETURN(const CheckpointParts parts, co_await scratch_->TakeCheckpoint(slots));
   Status status;
   size_t unchecked_bytes = 0;

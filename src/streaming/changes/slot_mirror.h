@@ -28,13 +28,16 @@ class SlotMirror {
 
   // Both report a key as a kSet, or as a kCreate with its fill, and fail with kDataLoss at a lost
   // key. A stream gets a temporary entry for each pending entry that lacks one.
-  Task<Status> ScanSlots(SlotSet slots, ChangeSink& sink);
+  // The scan has `concurrency` ranges of slots, whose changes alternate.
+  Task<Status> ScanSlots(SlotSet slots, ChangeSink& sink, size_t concurrency = 1);
   // Reports an absent key as a kDelete.
   Task<Status> ReadKey(std::string name, ChangeSink& sink);
 
  private:
   SlotMirror(archive::Archive& archive, std::unique_ptr<archive::ScratchStore> scratch)
       : archive_(archive), scratch_(std::move(scratch)) {}
+
+  Task<Status> ScanPart(SlotSet slots, ChangeSink& sink);
 
   archive::Archive& archive_;
   std::unique_ptr<archive::ScratchStore> scratch_;

@@ -107,15 +107,16 @@ Task<Result<bool>> ExportControl::Poll(std::string progress) {
 }
 
 // A target that has the state key may be loaded again, so that goes before any client writes.
-Task<Status> ExportControl::Release() {
+Task<Status> ExportControl::Release(bool is_finished) {
   constexpr std::string_view kScript = R"(
     redis.call('DEL', KEYS[1])
+    if ARGV[1] == '' then return redis.call('DEL', KEYS[2]) end
     return redis.call('SET', KEYS[2], ARGV[1], 'XX', 'PX', ARGV[2]))";
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_return co_await connections_.Retry([&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await connections_.Call(
-        kExportStateKey, {"EVAL", kScript, "2", kExportStateKey, kExportFinishKey, kFinished,
-                          kResultLifetimeMillis}));
+        kExportStateKey, {"EVAL", kScript, "2", kExportStateKey, kExportFinishKey,
+                          is_finished ? kFinished : "", kResultLifetimeMillis}));
     co_return {};
   });
 }

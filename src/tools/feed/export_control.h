@@ -40,8 +40,8 @@ class ExportControl {
   // Publishes `progress` unless it is empty, and returns whether a `--finish` waits. Fails with
   // kConflict if the target no longer belongs to this export.
   Task<Result<bool>> Poll(std::string progress = {});
-  // Gives the target up, and tells a waiting `--finish`.
-  Task<Status> Release();
+  // Gives the target up. With `is_finished`, a waiting `--finish` succeeds.
+  Task<Status> Release(bool is_finished);
 
  private:
   // Adds the number of its keys to `key_count`.

@@ -19,6 +19,8 @@ constexpr Duration kControlPollInterval = 100ms;
 constexpr Duration kPublishInterval = 1s;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kPlanInterval = 1s;
+// A scan goes in slot order, so a single one would keep only one primary of the target busy.
+constexpr size_t kScanConcurrency = 12;
 // An idle slot's loss shows in no other way if the connection survives.
 constexpr Duration kVerificationInterval = 60s;
 // Without --follow: an archive that stands still for this long has ended.
@@ -47,7 +49,7 @@ class Exporter final : private changes::ChangeSink {
     co_await registration_.Register();
     Status status = co_await Race(runtime_, mirror_.scratch().RunUntilFailure(CopyUntilEnd()),
                                   PollControlKeys());
-    if (status) status = co_await control_.Release();
+    if (status) status = co_await control_.Release(/*is_finished=*/options_.follows);
     co_await registration_.Unregister();
     CO_RETURN_IF_ERROR(status);
     activity_ = "finished";
@@ -169,7 +171,7 @@ class Exporter final : private changes::ChangeSink {
       // The next step deletes keys.
       CO_RETURN_IF_ERROR(co_await control_.Poll());
       CO_RETURN_IF_ERROR(co_await writer_.ResetSlots(slots));
-      CO_RETURN_IF_ERROR(co_await mirror_.ScanSlots(slots, writer_));
+      CO_RETURN_IF_ERROR(co_await mirror_.ScanSlots(slots, writer_, kScanConcurrency));
       CO_RETURN_IF_ERROR(co_await writer_.Flush());
       options_.report_progress(fmt::format("loaded {} slots", slots.size()));
       activity_.clear();

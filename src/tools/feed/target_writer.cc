@@ -115,8 +115,9 @@ void TargetWriter::AddChange(const changes::Change& change) {
   ++change_count_;
   if (change.operation == changes::Operation::kRename)
     renames_.emplace_back(change.value, change.key);
-  const bool needs_key =
-      mode_ == Mode::kUpdate && !change.is_fill && !ReplacesKey(change.operation);
+  // The target has usually expired the same fields already, and perhaps their key with them.
+  const bool needs_key = mode_ == Mode::kUpdate && !change.is_fill && !change.is_expiry &&
+                         !ReplacesKey(change.operation);
   const auto add_command = [&](std::span<const std::string_view> arguments) {
     if (arguments.size() <= kMaxCommandArgumentCount) {
       AddCommand(change.slot, arguments, needs_key);
