@@ -2,6 +2,9 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include <algorithm>
+#include <cmath>
+
 #include "server/commands/inline_list.h"
 #include "storage/range/secondary_index.h"
 #include "storage/store/paged_string.h"
@@ -37,6 +40,8 @@ bool DecodeInlineValue(const PutRecord& record, Change key, ChangeSink& sink) {
     return members.size() < kMaxInlineMembers;
   };
   const auto report_members = [&] {
+    const auto has_no_score = [](const CollectionMember& member) { return std::isnan(member.score); };
+    if (members.empty() || std::ranges::any_of(members, has_no_score)) return false;
     key.members = {members.data(), members.size()};
     sink.AddChange(key);
     return true;

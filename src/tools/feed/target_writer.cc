@@ -26,8 +26,8 @@ enum class Outcome : uint8_t { kDone, kWrongPosition, kCommandFailed, kHasMoreKe
 // migrates, and the script may use any key of that slot. ARGV has the kind, the expected and the
 // next position, and then each command after its size, which is negative if its key must exist.
 //
-// If keys have become invalid, the position gets the suffix "!". A repetition of that script
-// therefore finds a wrong position, and does not hide those keys.
+// The position has the suffix "!" unless every command has succeeded. A repetition of such a script
+// therefore finds a wrong position, and does not hide the failure.
 constexpr std::string_view kScript = R"(
 local call, try, arguments = redis.call, redis.pcall, ARGV
 local kind, expected, position = ARGV[1], ARGV[2], ARGV[3]
@@ -36,8 +36,10 @@ if expected ~= '' and current ~= expected then
   return {current == position and kind ~= 'r' and 0 or 1}
 end
 if kind == 'v' then return {0} end
-local reply = kind == 'r' and try('DEL', KEYS[1]) or try('SET', KEYS[1], position)
+local reply = kind == 'r' and try('DEL', KEYS[1]) or
+              try('SET', KEYS[1], kind == 'c' and position or position .. '!')
 if type(reply) == 'table' and reply.err then return reply end
+if kind == 'r' then return {0} end
 if kind == 'c' then
   local keys = call('CLUSTER', 'GETKEYSINSLOT', ARGV[4], 1000)
   for _, key in ipairs(keys) do
@@ -57,7 +59,7 @@ while index <= count do
     if result[#result] ~= key then result[#result + 1] = key end
   end
 end
-if #result > 1 then call('SET', KEYS[1], position .. '!') end
+if #result == 1 then call('SET', KEYS[1], position) end
 return result
 )";
 
