@@ -137,9 +137,7 @@ run, whose shards each wrote less than the main job's 8,300 per second. So that 
 
 ## For the next readers
 
-- **Change feed.** A cursor is a set of (slots, shard, log position). `LogReader` reads a piece, and
-  `SpanGraph` in `timeline.cc` has the walk across handoffs. A span with `replaced_slots` is a reset,
-  and an origin other than "continued" is a gap. It needs annotation records, which nothing writes yet.
+- **[Change feed](change-feed.md).** Built, with the [export](export.md).
 - **[Standby](standby.md).** It restores, and then follows the same walk by polling the next object number. It must
   share the archive's hash seed, because delete and expiry records have only digests; `pinkv init`
   cannot set a seed yet. The mark of a promotion can be a create-only object beside the root.

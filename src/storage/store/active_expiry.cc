@@ -16,6 +16,7 @@ constexpr size_t kSweepStepCost = 4096;
 constexpr size_t kSweptKeyCost = 16;
 constexpr size_t kSweepPageKeyCount = 256;
 constexpr size_t kMaxConcurrentNameReads = 8;
+constexpr UnixMillis kMaxNamingDelayMillis = 300'000;
 constexpr size_t kMaxDueHashCount = 1024;
 constexpr Duration kHashRetryDelay = 1s;
 
@@ -56,9 +57,6 @@ Duration ActiveExpiry::RunStep() {
   if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
   writer_.UpdateTime();
   size_t deleted_count = 0;
-  const bool needs_names =
-      core_.context.is_log_annotated ||
-      (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames());
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
         if (core_.sources.IsFollowing(slot) && !info.IsTemporaryKey()) return;
@@ -67,7 +65,7 @@ Duration ActiveExpiry::RunStep() {
                        : !ShouldReportHash(slot, digest, info)) {
           return;
         }
-        if (!info.field_deadlines.empty() || (needs_names && !info.IsTemporaryKey())) {
+        if (!info.field_deadlines.empty() || NeedsName(slot, digest, info)) {
           unnamed_keys_.emplace_back(slot, digest);
         } else if (!DeleteIfUnused(slot, digest, info)) {
           return;
@@ -76,6 +74,16 @@ Duration ActiveExpiry::RunStep() {
       });
   if (SweepFloors() || deleted_count >= kBacklogKeyCount) return kBacklogDelay;
   return may_have_more ? kSearchDelay : kIdleDelay;
+}
+
+bool ActiveExpiry::NeedsName(SlotId slot, const KeyDigest& digest, const KeyInfo& info) const {
+  if (info.IsTemporaryKey()) return false;
+  if (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames()) return true;
+  if (!core_.context.is_log_annotated) return false;
+  // An archive must not let expired keys fill the node. Its readers have their deadlines.
+  return unnamed_keys_.size() < kBacklogKeyCount ||
+         writer_.time() - GetDeadline(info.expiry) < kMaxNamingDelayMillis ||
+         core_.keys->FindCachedName(slot, digest);
 }
 
 bool ActiveExpiry::SweepFloors() {

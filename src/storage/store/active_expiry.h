@@ -34,6 +34,8 @@ class ActiveExpiry {
   Task<> Run();
   // Returns the delay before the next step.
   Duration RunStep();
+  // Whether the deletion of a due key waits for the read of its name.
+  bool NeedsName(SlotId slot, const KeyDigest& digest, const KeyInfo& info) const;
   // Returns true if floors remain that a further step can work on.
   bool SweepFloors();
   // Spends `budget`. Returns true once the log has the deletion of each key below a floor.

@@ -40,7 +40,9 @@ bool DecodeInlineValue(const PutRecord& record, Change key, ChangeSink& sink) {
     return members.size() < kMaxInlineMembers;
   };
   const auto report_members = [&] {
-    const auto has_no_score = [](const CollectionMember& member) { return std::isnan(member.score); };
+    const auto has_no_score = [](const CollectionMember& member) {
+      return std::isnan(member.score);
+    };
     if (members.empty() || std::ranges::any_of(members, has_no_score)) return false;
     key.members = {members.data(), members.size()};
     sink.AddChange(key);

@@ -144,6 +144,27 @@ TEST(Level5Test, WriteThatBeganWithoutAnnotationsFailsOnceTheyAreRequired) {
   EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnavailable);
 }
 
+TEST(Level5Test, ExpiryReadsEachNameUnlessItIsMinutesBehind) {
+  constexpr int kKeyCount = 2000;
+  for (const Duration delay : {Duration(1min), Duration(10min)}) {
+    StoreFixture fixture;
+    const UnixMillis deadline = fixture.machine().GetUnixTime() + 1h / 1ms;
+    for (int index = 0; index < kKeyCount; ++index) {
+      fixture.RunOrDie(SetString(fixture.store(), fmt::format("{{a}}{}", index), "1", deadline));
+    }
+    fixture.TakeCheckpoint();
+    fixture.Restart();  // It empties the cache.
+    fixture.EnableFormatLevel5();
+    StorageContext& context = fixture.store().context();
+    context.is_log_annotated = true;
+    fixture.machine().JumpWallClock(1h + delay);
+    fixture.simulation().RunFor(20s);
+    EXPECT_EQ(context.counters.expired_key_count, kKeyCount);
+    if (delay == 1min) EXPECT_EQ(context.cold_read_count, kKeyCount);
+    if (delay == 10min) EXPECT_LT(context.cold_read_count, kKeyCount / 4);
+  }
+}
+
 TEST(Level5Test, RangeTombstoneInASourceSpaceIsNeverSkipped) {
   std::string records;
   AppendRecord(records,
