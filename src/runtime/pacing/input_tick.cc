@@ -37,10 +37,9 @@ bool InputTick::StartTurn(MonotonicTime now, Duration unix_time) {
   if (interval_ == 0s) return true;
   if (is_active_ && now < next_time()) return false;
   if (is_active_ && now > next_time_ + interval_ / 4) ++window_late_tick_count_;
-  interval_ = thread_load_ >= kMinHighLoad ? base_interval_ * 3 / 2 : base_interval_;
-  if (now < doubling_end_ || (thread_load_ >= kMinDoublingLoad && !uses_io_threads_)) {
-    interval_ = 2 * base_interval_;
-  }
+  const double unshared_load = uses_io_threads_ ? 0 : thread_load_;
+  interval_ = unshared_load >= kMinHighLoad ? base_interval_ * 3 / 2 : base_interval_;
+  if (now < doubling_end_ || unshared_load >= kMinDoublingLoad) interval_ = 2 * base_interval_;
   UpdateMode();
   last_time_ = now;
   // After a late turn, the next multiple may be so near that its tick would be almost empty.

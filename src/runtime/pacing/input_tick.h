@@ -30,8 +30,8 @@ class InputTick {
   void RecordRequests(uint64_t count) { window_request_count_ += count; }
   // Doubles the interval for a short time if it is below `interval`. The caller repeats the call.
   void RequestMinInterval(MonotonicTime now, Duration interval);
-  // A thread near saturation gets a longer interval, in which more requests share a packet. The
-  // longest one is for a thread that cannot hand its I/O to others.
+  // Near saturation more requests have to share a packet. A thread that hands its I/O to others
+  // staggers its ticks for that. Any other one gets a longer interval, which also saves commits.
   void SetThreadLoad(double load, bool uses_io_threads) {
     thread_load_ = load;
     uses_io_threads_ = uses_io_threads;
@@ -43,6 +43,10 @@ class InputTick {
 
   // While false, every turn takes input.
   bool is_active() const { return is_active_; }
+  // Whether a socket with continuous input is read only in every second tick.
+  bool is_staggered() const {
+    return is_active_ && uses_io_threads_ && interval_ == base_interval_;
+  }
   Duration interval() const { return interval_; }
   // When input was last taken.
   MonotonicTime last_time() const { return last_time_; }

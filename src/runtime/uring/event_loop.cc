@@ -77,7 +77,7 @@ void EventLoop::RequestInputWakeup() {
 void EventLoop::TakeInput(Duration unix_time) {
   sockets_.StartTurn();
   if (tick_.StartTurn(Now(), unix_time)) {
-    input_.DispatchInput();
+    input_.DispatchInput(tick_.is_staggered());
     sockets_.RecordPoll();
   }
   if (!has_posted_) return;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 
 namespace pinkv {
 
@@ -17,10 +18,12 @@ bool InputPoller::AddSocket(int descriptor, InputHandler& handler) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = &handler}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
   ++socket_count_;
+  handler.parity_ = std::exchange(next_parity_, next_parity_ ^ 1);
   return true;
 }
 
-void InputPoller::RemoveSocket(int descriptor) {
+void InputPoller::RemoveSocket(int descriptor, InputHandler& handler) {
+  handler.postponed_hook_.unlink();
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr) == 0) --socket_count_;
 }
 
@@ -29,7 +32,15 @@ void InputPoller::RequestWakeup() {
   io_uring_prep_poll_add(ring_.Prepare(this), epoll_.get(), POLLIN);
 }
 
-void InputPoller::DispatchInput() {
+void InputPoller::DispatchInput(bool is_staggered) {
+  ++dispatch_number_;
+  HandlerList due;
+  due.swap(postponed_);
+  DispatchNewInput(is_staggered);
+  while (!due.empty()) CallHandler(due.front(), /*is_closing=*/false);
+}
+
+void InputPoller::DispatchNewInput(bool is_staggered) {
   // A pending poll would have completed if there were any.
   if (socket_count_ == 0 || is_polling_) return;
   std::array<epoll_event, kEventsPerCall> events;
@@ -38,12 +49,31 @@ void InputPoller::DispatchInput() {
     for (const epoll_event& event : std::span(events).first(count)) {
       __builtin_prefetch(event.data.ptr);
     }
+    is_staggered &= total + count >= kMinStaggeredSocketCount;
     for (const epoll_event& event : std::span(events).first(count)) {
-      static_cast<InputHandler*>(event.data.ptr)
-          ->HandleInput((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0);
+      InputHandler& handler = *static_cast<InputHandler*>(event.data.ptr);
+      const bool is_closing = (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+      if (is_staggered && !is_closing && MayPostpone(handler)) {
+        postponed_.push_back(handler);
+      } else {
+        CallHandler(handler, is_closing);
+      }
     }
     if (count < events.size()) return;
   }
+}
+
+// A socket that is idle for a whole period would not share a packet by waiting.
+bool InputPoller::MayPostpone(const InputHandler& handler) const {
+  return dispatch_number_ % kStaggerPeriod != handler.parity_ &&
+         dispatch_number_ - handler.dispatch_number_ <= kStaggerPeriod &&
+         !handler.postponed_hook_.is_linked();
+}
+
+void InputPoller::CallHandler(InputHandler& handler, bool is_closing) const {
+  handler.postponed_hook_.unlink();
+  handler.dispatch_number_ = dispatch_number_;
+  handler.HandleInput(is_closing);
 }
 
 void InputPoller::Close() {

@@ -22,13 +22,16 @@ Duration ReadThreadCpuTime() {
 
 void IoOffload::Update(MonotonicTime now, Duration cpu_time) {
   const auto window = 1.0 * (now - std::exchange(window_start_, now));
-  const double load = (cpu_time - std::exchange(window_start_cpu_time_, cpu_time) +
-                       std::exchange(window_saved_time_, 0s)) /
-                      window;
-  const double weight =
-      window / (load > average_load_ ? kRisingLoadDuration : kFallingLoadDuration);
-  average_load_ = std::lerp(average_load_, load, std::min(weight, 1.0));
-  is_saturated_ = average_load_ >= min_load_ - (is_saturated_ ? kHysteresis : 0);
+  const auto add_sample = [&](double& average, Duration busy_time) {
+    const double load = busy_time / window;
+    const double weight = window / (load > average ? kRisingLoadDuration : kFallingLoadDuration);
+    average = std::lerp(average, load, std::min(weight, 1.0));
+  };
+  const Duration time_without_reads = cpu_time - std::exchange(window_start_cpu_time_, cpu_time) +
+                                      std::exchange(window_send_time_, 0s);
+  add_sample(average_load_without_reads_, time_without_reads);
+  add_sample(average_load_, time_without_reads + std::exchange(window_read_time_, 0s));
+  is_saturated_ = average_load_without_reads_ >= min_load_ - (is_saturated_ ? kHysteresis : 0);
   SetBusy(average_load_ >= min_load_ - kReadLoadMargin - (is_busy_ ? kHysteresis : 0));
 }
 

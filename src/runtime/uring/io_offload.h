@@ -15,8 +15,8 @@ Duration ReadThreadCpuTime();
 
 class IoOffload {
  public:
-  // Sends are handed over once the thread's load, as a fraction of a core, reaches `min_load`, and
-  // reads somewhat earlier.
+  // Sends are handed over once the thread's load without its reads, as a fraction of a core,
+  // reaches `min_load`. Reads are handed over at a somewhat lower total load.
   IoOffload(double min_load, size_t core_count) : min_load_(min_load), core_count_(core_count) {}
   IoOffload(const IoOffload&) = delete;
   IoOffload& operator=(const IoOffload&) = delete;
@@ -28,8 +28,8 @@ class IoOffload {
   }
   // A fraction of a core, including the sends and reads that were handed over.
   double average_load() const { return average_load_; }
-  void RecordOffloadedSends(size_t count) { window_saved_time_ += count * kSendDuration; }
-  void RecordOffloadedReads(size_t count) { window_saved_time_ += count * kReadDuration; }
+  void RecordOffloadedSends(size_t count) { window_send_time_ += count * kSendDuration; }
+  void RecordOffloadedReads(size_t count) { window_read_time_ += count * kReadDuration; }
   bool IsUpdateDue(MonotonicTime now) const { return now >= window_start_ + kWindow; }
   // `cpu_time` is the thread's total.
   void Update(MonotonicTime now, Duration cpu_time);
@@ -52,9 +52,11 @@ class IoOffload {
   bool is_busy_ = false;
   bool is_saturated_ = false;
   double average_load_ = 0;
+  double average_load_without_reads_ = 0;
   MonotonicTime window_start_;
   Duration window_start_cpu_time_{};
-  Duration window_saved_time_{};
+  Duration window_send_time_{};
+  Duration window_read_time_{};
 };
 
 }  // namespace pinkv

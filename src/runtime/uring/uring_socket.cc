@@ -177,7 +177,7 @@ class UringConnection final : private InputHandler,
   }
 
   void Close() {
-    if (is_polled_) group_.poller_.RemoveSocket(descriptor_.get());
+    if (is_polled_) group_.poller_.RemoveSocket(descriptor_.get(), *this);
     SkippedSocket::unlink();
     CountPolledInput(0);
     listener_ = nullptr;
@@ -432,6 +432,11 @@ void UringSocketGroup::StartTurn() {
     skipped_.pop_front();
     connection.HandleInput(/*is_closing=*/false);
   }
+}
+
+void UringSocketGroup::RecordPoll() {
+  const MonotonicTime previous_time = std::exchange(last_dispatch_time_, runtime_.Now());
+  last_poll_time_ = poller_.has_postponed_input() ? previous_time : last_dispatch_time_;
 }
 
 void UringSocketGroup::SkipSocket(SkippedSocket& socket) {

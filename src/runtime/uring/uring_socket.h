@@ -30,8 +30,8 @@ class UringSocketGroup {
 
   // Renews the turn's budget for the input of polled sockets, and gives it to the skipped ones.
   void StartTurn();
-  // Called after the poller has dispatched the input that had arrived by now.
-  void RecordPoll() { last_poll_time_ = runtime_.Now(); }
+  // Called after each dispatch of the poller.
+  void RecordPoll();
   bool has_skipped_input() const { return !skipped_.empty(); }
 
   // Prepares the operations of up to `max_socket_count` sockets, latest request first: replication
@@ -64,7 +64,8 @@ class UringSocketGroup {
   std::vector<UringConnection*> changed_;
   size_t socket_count_ = 0;
   std::vector<char> receive_buffer_ = std::vector<char>(64 * kKiB);  // For polled sockets.
-  MonotonicTime last_poll_time_;
+  MonotonicTime last_poll_time_;  // All input that had arrived by then has been dispatched.
+  MonotonicTime last_dispatch_time_;
   size_t turn_input_bytes_ = 0;
   size_t polled_input_bytes_ = 0;  // In the buffers of the polled sockets.
   IntrusiveList<SkippedSocket> skipped_;

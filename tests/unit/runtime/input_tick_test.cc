@@ -113,9 +113,19 @@ TEST_F(InputTickTest, IntervalDoublesNearSaturationWithoutIoThreads) {
   tick.SetThreadLoad(0.88, /*uses_io_threads=*/false);
   RunOpenLoop(1s, 20'000);
   EXPECT_EQ(tick.interval(), 4ms);
+  EXPECT_FALSE(tick.is_staggered());
+}
+
+TEST_F(InputTickTest, IoThreadsStaggerTheTicksUnlessALongerIntervalIsRequested) {
   tick.SetThreadLoad(1.2, /*uses_io_threads=*/true);
+  EXPECT_FALSE(tick.is_staggered());
+  RunOpenLoop(1s, 20'000);
+  EXPECT_EQ(tick.interval(), kInterval);
+  EXPECT_TRUE(tick.is_staggered());
+  tick.RequestMinInterval(tick.last_time(), 2 * kInterval);
   RunOpenLoop(10ms, 20'000);
-  EXPECT_EQ(tick.interval(), 3ms);
+  EXPECT_EQ(tick.interval(), 2 * kInterval);
+  EXPECT_FALSE(tick.is_staggered());
 }
 
 TEST_F(InputTickTest, IntervalGrowsByHalfUnderHighLoad) {

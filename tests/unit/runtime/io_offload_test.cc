@@ -48,6 +48,16 @@ TEST(IoOffloadTest, StartsWithTheReadsAndLastsWhileTheyWouldKeepTheThreadBusy) {
   EXPECT_FALSE(thread.offload.offloads_reads());
 }
 
+TEST(IoOffloadTest, KeepsTheSendsWhileHandingOverTheReadsLeavesRoom) {
+  Thread thread(4);
+  thread.RunFor(1s, 700us, 0, /*offloaded_reads_per_ms=*/40);
+  EXPECT_NEAR(thread.offload.average_load(), 0.9, 0.01);
+  EXPECT_TRUE(thread.offload.offloads_reads());
+  EXPECT_FALSE(thread.offload.offloads_sends());
+  thread.RunFor(50ms, 900us, 0, /*offloaded_reads_per_ms=*/40);
+  EXPECT_TRUE(thread.offload.offloads_sends());
+}
+
 TEST(IoOffloadTest, NeedsASpareCoreForEachBusyThread) {
   Thread first(2);
   Thread second(2);
