@@ -1,6 +1,7 @@
 #include "storage/files/section_directory.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/encoding.h"
@@ -18,6 +19,7 @@ constexpr uint32_t kSaltedVersion = 3;
 constexpr uint64_t kSaltMarker = kSlotCount + 1;
 // A slot, two varints, and the checksum of a chunk.
 constexpr uint64_t kMaxEntryBytes = 30;
+constexpr uint64_t kTypicalEntryBytes = 16;
 constexpr uint64_t kMaxDataBytes = uint64_t{1} << 47;
 
 struct Footer {
@@ -74,17 +76,17 @@ SectionDirectory ParseDirectory(ByteReader& reader) {
     section_count = reader.ReadVarint();
   }
   directory.sections.reserve(std::min<uint64_t>(section_count, kSlotCount));
-  for (uint64_t index = 0; index < section_count && reader.ok(); ++index) {
-    const Section section{.slot = reader.ReadFixed<SlotId>(),
-                          .offset = directory.GetDataEnd(),
-                          .size = reader.ReadVarint(),
-                          .tag = reader.ReadVarint()};
-    if (section.slot.value >= kSlotCount || section.size > kMaxDataBytes - section.offset ||
-        (index > 0 && section.slot <= directory.sections.back().slot)) {
+  directory.chunk_checksums.reserve(directory.sections.capacity());
+  for (uint64_t offset = 0, min_slot = 0; section_count > 0 && reader.ok(); --section_count) {
+    const auto slot = reader.ReadFixed<SlotId>();
+    const uint64_t size = reader.ReadVarint();
+    const uint64_t tag = reader.ReadVarint();
+    if (slot.value < min_slot || slot.value >= kSlotCount || size > kMaxDataBytes - offset) {
       reader.MarkInvalid();
     }
-    directory.sections.push_back(section);
-    for (uint64_t count = CountChunks(section.size); count > 0 && reader.ok(); --count) {
+    directory.sections.emplace_back(slot, std::exchange(offset, offset + size), size, tag);
+    min_slot = slot.value + 1;
+    for (uint64_t count = CountChunks(size); count > 0 && reader.ok(); --count) {
       directory.chunk_checksums.push_back(reader.ReadFixed<uint64_t>());
     }
   }
@@ -182,6 +184,7 @@ Task<Result<SectionDirectory>> SectionDirectory::Read(FileRef file, uint64_t exp
 
 std::string SectionDirectory::Encode() const {
   std::string encoded;
+  encoded.reserve(kTypicalEntryBytes * (chunk_checksums.size() + inner_indexes.size() + 1));
   if (salt != 0) {
     AppendVarint(encoded, kSaltMarker);
     AppendFixed(encoded, salt);
@@ -224,14 +227,20 @@ SectionDirectory SectionDirectory::DropSlots(const SlotSet& slots) const {
   SectionDirectory remaining{.salt = salt, .inner_indexes = inner_indexes};
   std::erase_if(remaining.inner_indexes,
                 [&](const InnerIndex& index) { return slots.Contains(index.slot); });
-  const uint64_t* checksums = chunk_checksums.data();
-  for (const Section& section : sections) {
-    const uint64_t* checksums_end = checksums + CountChunks(section.size);
-    if (!slots.Contains(section.slot)) {
-      remaining.sections.push_back(section);
-      remaining.chunk_checksums.insert(remaining.chunk_checksums.end(), checksums, checksums_end);
+  auto section = sections.begin();
+  auto checksum = chunk_checksums.begin();
+  const auto skip_sections_below = [&](size_t slot) {
+    for (; section != sections.end() && section->slot.value < slot; ++section) {
+      checksum += static_cast<ptrdiff_t>(CountChunks(section->size));
     }
-    checksums = checksums_end;
+  };
+  const SlotSet kept_slots = SlotSet::All() - slots;
+  for (const SlotRange& range : kept_slots.ranges()) {
+    skip_sections_below(range.first.value);
+    const auto [first_section, first_checksum] = std::pair(section, checksum);
+    skip_sections_below(range.last.value + 1);
+    remaining.sections.insert(remaining.sections.end(), first_section, section);
+    remaining.chunk_checksums.insert(remaining.chunk_checksums.end(), first_checksum, checksum);
   }
   return remaining;
 }

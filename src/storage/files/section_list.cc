@@ -22,7 +22,11 @@ SectionIterator& SectionIterator::operator++() {
   return *this;
 }
 
+// Three varints.
+constexpr size_t kTypicalSectionBytes = 5;
+
 SectionList::SectionList(std::span<const Section> sections) : size_(sections.size()) {
+  bytes_.reserve(kTypicalSectionBytes * (sections.size() + 1));
   SlotId previous_slot;
   const auto append_section = [&](const Section& section) {
     AppendVarint(bytes_, section.slot.value - std::exchange(previous_slot, section.slot).value);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/huge_page_retention.h"
 #include "runtime/async/combinators.h"
 #include "storage/keys/key_loader.h"
 #include "storage/keys/segment_builder.h"
@@ -96,6 +97,7 @@ Compaction::Compaction(KeySpace& space, std::vector<SegmentHandle> inputs)
                   })) {}
 
 Task<Status> Compaction::Run(size_t worker_count) {
+  const HugePageRetention buffer_pages;
   SegmentSet& segments = space_.segments();
   std::vector<SegmentHandle> retaining_inputs;
   FileSet files;
