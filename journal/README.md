@@ -222,6 +222,7 @@ today's.
 - [Writes per core on a moving shard](moving-shard.md)
 - [One shard at the real size](real-size.md)
 - [What the slowest requests of a moving shard wait for](saturated-loop.md)
+- [Smaller batches at the same number of packets](staggered-input.md)
 - [Scaling to 180 nodes](scale.md)
 - [End-to-end profiles of the write path](throughput-profile.md)
 - [Where the time goes](where-the-time-goes.md)

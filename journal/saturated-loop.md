@@ -151,6 +151,8 @@ isolated.
 Handing over reads only from 92% load on would presumably restore the writes per core at 45,000/s,
 with the earlier p99 of 14 ms, and keep the closed loop's gain. It was not measured.
 
+[Later changes](staggered-input.md) replaced the tick of 3 ms, and start the send threads later.
+
 ## What stands in the way
 
 - **The gate.** A write needs about 4.5 ms after its tick even when nothing is late, and the tick adds

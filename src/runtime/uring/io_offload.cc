@@ -13,6 +13,8 @@ constexpr Duration kFallingLoadDuration = 100ms;
 constexpr double kHysteresis = 0.05;
 // Reads are handed over at this much less load than sends.
 constexpr double kReadLoadMargin = 0.17;
+// A ticking loop keeps its sends up to a higher load, because a late tick has a larger batch.
+constexpr double kTickingLoadFactor = 1.033;
 
 Duration ReadThreadCpuTime() {
   timespec time{};
@@ -20,7 +22,7 @@ Duration ReadThreadCpuTime() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-void IoOffload::Update(MonotonicTime now, Duration cpu_time) {
+void IoOffload::Update(MonotonicTime now, Duration cpu_time, bool is_ticking) {
   const auto window = 1.0 * (now - std::exchange(window_start_, now));
   const auto add_sample = [&](double& average, Duration busy_time) {
     const double load = busy_time / window;
@@ -31,7 +33,8 @@ void IoOffload::Update(MonotonicTime now, Duration cpu_time) {
                                       std::exchange(window_send_time_, 0s);
   add_sample(average_load_without_reads_, time_without_reads);
   add_sample(average_load_, time_without_reads + std::exchange(window_read_time_, 0s));
-  is_saturated_ = average_load_without_reads_ >= min_load_ - (is_saturated_ ? kHysteresis : 0);
+  const double min_send_load = min_load_ * (is_ticking ? kTickingLoadFactor : 1);
+  is_saturated_ = average_load_without_reads_ >= min_send_load - (is_saturated_ ? kHysteresis : 0);
   SetBusy(average_load_ >= min_load_ - kReadLoadMargin - (is_busy_ ? kHysteresis : 0));
 }
 

@@ -31,8 +31,8 @@ class IoOffload {
   void RecordOffloadedSends(size_t count) { window_send_time_ += count * kSendDuration; }
   void RecordOffloadedReads(size_t count) { window_read_time_ += count * kReadDuration; }
   bool IsUpdateDue(MonotonicTime now) const { return now >= window_start_ + kWindow; }
-  // `cpu_time` is the thread's total.
-  void Update(MonotonicTime now, Duration cpu_time);
+  // `cpu_time` is the thread's total. `is_ticking` tells whether a loop's InputTick is active.
+  void Update(MonotonicTime now, Duration cpu_time, bool is_ticking);
   // For a thread that may not run again soon.
   void Reset() { SetBusy(false); }
 

@@ -143,7 +143,8 @@ void LoopThread::CollectCompletions() {
   now_ = MonotonicTime::clock::now();
   wakeups_.RecordTurn(now_, count);
   if (!loops_.empty() && io_offload_.IsUpdateDue(now_)) {
-    io_offload_.Update(now_, ReadThreadCpuTime());
+    const auto is_ticking = [](EventLoop* loop) { return loop->tick_.is_active(); };
+    io_offload_.Update(now_, ReadThreadCpuTime(), std::ranges::any_of(loops_, is_ticking));
     for (EventLoop* loop : loops_) {
       loop->tick_.SetThreadLoad(io_offload_.average_load(), UsesIoThreads());
     }

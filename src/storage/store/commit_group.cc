@@ -16,6 +16,9 @@ constexpr size_t kActiveClientDivisor = 2;
 // one completes in every kMaxCompletionGap. The remaining requests join the next group.
 constexpr double kMinWaitTickFraction = 0.6;
 constexpr Duration kMaxCompletionGap = 400us;
+// It waits for this fraction of its clients, which usually need a second read, only during half of
+// the interval. A later log write would collide with the next tick. See journal/staggered-input.md.
+constexpr size_t kStragglerDivisor = 10;
 
 CommitGroup::CommitGroup(Executor& executor, GroupCommitOptions options, InputTick* tick)
     : executor_(executor),
@@ -39,10 +42,13 @@ void CommitGroup::RecordArrival(Client& client) {
   if (IsTicking()) {
     if (tick_time_ != tick_->last_time()) {
       tick_time_ = tick_->last_time();
-      executing_client_count_ = 0;
+      tick_client_count_ = executing_client_count_ = 0;
       if (is_open_) changed_.NotifyAll();
     }
-    if (std::exchange(client.tick_time, tick_time_) != tick_time_) ++executing_client_count_;
+    if (std::exchange(client.tick_time, tick_time_) != tick_time_) {
+      ++tick_client_count_;
+      ++executing_client_count_;
+    }
   } else if (is_open_ && HasEnoughClients()) {
     changed_.NotifyAll();
   }
@@ -50,7 +56,10 @@ void CommitGroup::RecordArrival(Client& client) {
 
 void CommitGroup::RecordCompletion(Client& client) {
   if (std::exchange(client.tick_time, {}) != tick_time_ || executing_client_count_ == 0) return;
-  if (--executing_client_count_ == 0 && is_open_ && IsTicking()) changed_.NotifyAll();
+  --executing_client_count_;
+  const bool may_end = executing_client_count_ == 0 ||
+                       executing_client_count_ == tick_client_count_ / kStragglerDivisor;
+  if (may_end && is_open_ && IsTicking()) changed_.NotifyAll();
 }
 
 Waiter CommitGroup::WaitForEnd() {
@@ -76,19 +85,26 @@ Task<> CommitGroup::WaitForTickRequests() {
   const MonotonicTime min_deadline =
       ended_tick_time_ +
       std::chrono::duration_cast<Duration>(kMinWaitTickFraction * tick_->interval());
+  const MonotonicTime straggler_deadline = ended_tick_time_ + tick_->interval() / 2;
   const auto count_executing_clients = [&]() -> size_t {
     const bool is_current = tick_time_ == ended_tick_time_ && tick_time_ == tick_->last_time();
     return is_current ? executing_client_count_ : 0;
+  };
+  const auto has_only_stragglers = [&] {
+    return count_executing_clients() <= tick_client_count_ / kStragglerDivisor;
   };
   for (size_t previous_count = SIZE_MAX;;) {
     // A client that has completed one batch may start its next one in the same turn.
     co_await executor_.WaitForEndOfTurn();
     const size_t count = count_executing_clients();
     if (count == 0 || count >= std::exchange(previous_count, count)) co_return;
+    if (has_only_stragglers() && executor_.Now() >= straggler_deadline) co_return;
     // The reads start, and the clock advances, only after this turn.
     co_await executor_.Sleep(1ns);
     if (count_executing_clients() == 0) continue;
-    co_await changed_.Wait(std::max(min_deadline, executor_.Now() + kMaxCompletionGap));
+    co_await changed_.Wait(has_only_stragglers()
+                               ? straggler_deadline
+                               : std::max(min_deadline, executor_.Now() + kMaxCompletionGap));
   }
 }
 

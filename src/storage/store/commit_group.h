@@ -60,8 +60,10 @@ class CommitGroup {
   size_t window_client_count_ = 0;
   size_t previous_window_client_count_ = 0;
 
-  // The clients whose requests came with the input at `tick_time_`, and have not executed yet.
+  // The clients whose requests came with the input at `tick_time_`, and those of them whose
+  // requests have not executed yet.
   MonotonicTime tick_time_;
+  size_t tick_client_count_ = 0;
   size_t executing_client_count_ = 0;
   // The tick during which the previous group ended.
   MonotonicTime ended_tick_time_;

@@ -14,13 +14,14 @@ struct Thread {
       cpu_time += cpu_time_per_ms;
       offload.RecordOffloadedSends(offloaded_sends_per_ms);
       offload.RecordOffloadedReads(offloaded_reads_per_ms);
-      if (offload.IsUpdateDue(now)) offload.Update(now, cpu_time);
+      if (offload.IsUpdateDue(now)) offload.Update(now, cpu_time, is_ticking);
     }
   }
 
   IoOffload offload;
   MonotonicTime now{1h};
   Duration cpu_time{};
+  bool is_ticking = false;
 };
 
 TEST(IoOffloadTest, LastsWhileTheThreadWouldBeBusyWithItsSends) {
@@ -55,6 +56,16 @@ TEST(IoOffloadTest, KeepsTheSendsWhileHandingOverTheReadsLeavesRoom) {
   EXPECT_TRUE(thread.offload.offloads_reads());
   EXPECT_FALSE(thread.offload.offloads_sends());
   thread.RunFor(50ms, 900us, 0, /*offloaded_reads_per_ms=*/40);
+  EXPECT_TRUE(thread.offload.offloads_sends());
+}
+
+TEST(IoOffloadTest, TickingThreadKeepsItsSendsUpToAHigherLoad) {
+  Thread thread(4);
+  thread.is_ticking = true;
+  thread.RunFor(1s, 815us);
+  EXPECT_FALSE(thread.offload.offloads_sends());
+  thread.is_ticking = false;
+  thread.RunFor(20ms, 815us);
   EXPECT_TRUE(thread.offload.offloads_sends());
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <tuple>
 #include <vector>
 
 #include "runtime/pacing/input_tick.h"
@@ -49,7 +50,7 @@ class CommitGroupTest : public testing::Test {
   SimulatedMachine& machine = simulation.AddMachine("a");
   const MonotonicTime start_time = machine.Now() + 1ms;
   std::optional<CommitGroup> group;
-  std::array<CommitGroup::Client, kClientCount> clients;
+  std::array<CommitGroup::Client, 2 * kClientCount> clients;
   std::vector<int64_t> end_times;
   TaskScope scope{machine};
 };
@@ -116,6 +117,16 @@ TEST_F(TickedCommitGroupTest, SlowReadDelaysOnlyItsOwnTickAndJoinsALaterGroup) {
 TEST_F(TickedCommitGroupTest, GroupWaitsLongerWhileReadsKeepCompleting) {
   for (size_t client = 0; client < 7; ++client) AddRequest(0ms, client, client * 300us);
   EXPECT_THAT(RunGroups(), ElementsAre(1800));
+}
+
+TEST_F(TickedCommitGroupTest, GroupWaitsForItsLastTenthOnlyDuringHalfOfTheInterval) {
+  for (const auto& [time, read_latency, last_latency] :
+       {std::tuple(0ms, 500us, 900us), {2ms, 500us, 1100us}, {4ms, 1100us, 1300us}}) {
+    for (size_t client = 0; client < 9; ++client)
+      AddRequest(time, client, client > 4 ? read_latency : 0us);
+    AddRequest(time, 9, last_latency);
+  }
+  EXPECT_THAT(RunGroups(), ElementsAre(900, 3000, 5100, 6000));
 }
 
 TEST_F(CommitGroupTest, SerialClientNeverWaits) {
