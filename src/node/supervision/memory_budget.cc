@@ -226,14 +226,18 @@ void CachePool::Update(Duration elapsed, const MemoryUsage& usage, uint64_t clie
   // The index of a copy that opens or is seeded was overhead until now.
   const uint64_t index_growth_bytes = SubtractSaturating(
       usage.index_bytes, std::exchange(previous_index_bytes_, usage.index_bytes));
+  // New clients use free heap memory first, and their size is an estimate.
+  const uint64_t client_growth_bytes =
+      SubtractSaturating(client_bytes, std::exchange(previous_client_bytes_, client_bytes));
   if (sample_bytes > overhead_bytes_) {
     // Evicted memory that the allocator still holds must not cause further evictions.
     overhead_bytes_ +=
         std::min(sample_bytes - overhead_bytes_,
                  growth_bytes + SubtractSaturating(resident_bytes, target_bytes) / 2);
   } else {
-    overhead_bytes_ -= std::min(overhead_bytes_ - sample_bytes,
-                                SubtractSaturating(index_growth_bytes, growth_bytes));
+    overhead_bytes_ -=
+        std::min(overhead_bytes_ - sample_bytes,
+                 SubtractSaturating(index_growth_bytes + client_growth_bytes, growth_bytes));
     overhead_bytes_ -= static_cast<uint64_t>(static_cast<double>(overhead_bytes_ - sample_bytes) *
                                              ComputeSampleWeight(elapsed, kOverheadDecayTime));
   }

@@ -55,6 +55,7 @@ class CachePool {
   uint64_t overhead_bytes_ = 0;
   uint64_t previous_resident_bytes_ = 0;
   uint64_t previous_index_bytes_ = 0;
+  uint64_t previous_client_bytes_ = 0;
   uint64_t size_bytes_ = 0;
   uint64_t deficit_bytes_ = 0;
 };

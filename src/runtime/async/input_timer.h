@@ -26,20 +26,30 @@ class InputTimer {
  public:
   // The kernel has input, and had none at `empty_time`.
   void RecordArrival(MonotonicTime now, MonotonicTime empty_time) {
-    arrival_time_ = now;
+    arrival_time_ = later_arrival_time_ = now;
     empty_time_ = empty_time;
+  }
+  // More input has arrived behind the unread one, at `time` or later.
+  void RecordLaterArrival(MonotonicTime time) {
+    later_arrival_time_ = std::max(later_arrival_time_, time);
   }
   void RecordRead(MonotonicTime now) {
     if (!std::exchange(has_unpublished_input_, true)) {
       unpublished_.first_arrival_time = arrival_time_;
       unpublished_.silence = std::max(empty_time_ - last_read_time_, Duration{});
     }
-    unpublished_.pause_sum += std::max(arrival_time_ - last_read_time_, Duration{});
-    unpublished_.last_arrival_time = arrival_time_;
+    unpublished_.pause_sum += std::max(later_arrival_time_ - last_read_time_, Duration{});
+    unpublished_.last_arrival_time = later_arrival_time_;
     unpublished_.read_time = last_read_time_ = now;
   }
   void RecordThrottling() { unpublished_.is_throttled = true; }
   void PublishInput() {
+    // A large read is published in parts.
+    if (!has_unpublished_input_) {
+      unpublished_.first_arrival_time = unpublished_.last_arrival_time =
+          published_.last_arrival_time;
+      unpublished_.read_time = published_.read_time;
+    }
     published_ = std::exchange(unpublished_, {});
     has_unpublished_input_ = false;
   }
@@ -52,6 +62,7 @@ class InputTimer {
   InputTimes published_;
   InputTimes unpublished_;
   MonotonicTime arrival_time_;
+  MonotonicTime later_arrival_time_;
   MonotonicTime empty_time_;
   MonotonicTime last_read_time_;
   bool has_unpublished_input_ = false;

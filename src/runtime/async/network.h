@@ -28,7 +28,7 @@ struct Endpoint {
 // Parses "HOST:PORT".
 Result<Endpoint> ParseEndpoint(std::string_view text);
 
-enum class ReceiveOutcome : uint8_t { kReceived, kPending, kEnded };
+enum class ReceiveOutcome : uint8_t { kReceived, kPending, kPaused, kEnded };
 
 class InputListener {
  public:
@@ -52,6 +52,10 @@ class Socket {
   // is called once, unless CancelReceive precedes that.
   virtual ReceiveOutcome TryReceive(InputListener& listener) = 0;
   virtual void CancelReceive() = 0;
+  // Advises a socket with an InputTimer to leave its input in the kernel, where many packets cost
+  // one system call. TryReceive then yields kPaused once there is some. After the pause, a
+  // TryReceive in a later turn returns that input. Receive ends the pause too.
+  virtual void SetInputPaused(bool /*is_paused*/) {}
   // Received bytes that are not consumed. Views stay valid, consumed or not, until the next
   // Receive or TryReceive.
   virtual std::string_view input() const = 0;

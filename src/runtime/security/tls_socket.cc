@@ -112,6 +112,7 @@ class TlsSocket final : public Socket {
   }
 
   void CancelReceive() override { transport_->CancelReceive(); }
+  void SetInputPaused(bool is_paused) override { transport_->SetInputPaused(is_paused); }
 
   Task<Status> ReceiveInto(std::span<char>& output) override {
     input_.MoveTo(output);

@@ -8,14 +8,19 @@
 #include <span>
 #include <utility>
 
+#include "base/check.h"
+
 namespace pinkv {
 
 constexpr size_t kEventsPerCall = 256;
 // A tick takes no more input until the next one, so this has to cover every busy connection.
 constexpr size_t kMaxEventsPerTurn = 4096;
 
+constexpr uint32_t kMutedEvents = EPOLLRDHUP | EPOLLET;
+constexpr uint32_t kInputEvents = kMutedEvents | EPOLLIN;
+
 bool InputPoller::AddSocket(int descriptor, InputHandler& handler) {
-  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = &handler}};
+  epoll_event event{.events = kInputEvents, .data = {.ptr = &handler}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
   ++socket_count_;
   handler.parity_ = std::exchange(next_parity_, next_parity_ ^ 1);
@@ -25,6 +30,12 @@ bool InputPoller::AddSocket(int descriptor, InputHandler& handler) {
 void InputPoller::RemoveSocket(int descriptor, InputHandler& handler) {
   handler.postponed_hook_.unlink();
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr) == 0) --socket_count_;
+}
+
+void InputPoller::SetSocketMuted(int descriptor, InputHandler& handler, bool is_muted) {
+  epoll_event event{.events = is_muted ? kMutedEvents : kInputEvents, .data = {.ptr = &handler}};
+  const int result = epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event);
+  PINKV_CHECK(result == 0, "epoll_ctl failed with errno {}", errno);
 }
 
 void InputPoller::RequestWakeup() {

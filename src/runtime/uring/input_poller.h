@@ -37,6 +37,8 @@ class InputPoller final : private CompletionHandler {
   // `handler` lives until RemoveSocket. Returns false, with errno set, on failure.
   bool AddSocket(int descriptor, InputHandler& handler);
   void RemoveSocket(int descriptor, InputHandler& handler);
+  // A muted socket reports only the end of its input. Unmuting reports any that is unread.
+  void SetSocketMuted(int descriptor, InputHandler& handler, bool is_muted);
 
   // Makes the next input end a wait on the ring.
   void RequestWakeup();

@@ -29,8 +29,8 @@ constexpr size_t kMaxPolledBytesPerTurn = 4 * kMiB;
 // ahead, and the kernel's flow control slows the senders.
 constexpr size_t kMaxPolledInputBytes = 16 * kMiB;
 constexpr size_t kMinReadAheadBytes = 4 * kKiB;
-// Exceeds the resolution of the kernel's time.
-constexpr Duration kMinBacklogTime = 20ms;
+constexpr Duration kKernelTimeResolution = 10ms;
+constexpr Duration kMinBacklogTime = 2 * kKernelTimeResolution;
 // Waking a send thread, and then the loop, costs about as much as four sends.
 constexpr size_t kMinOffloadedSocketCount = 8;
 constexpr size_t kSendsPerJob = 40;
@@ -95,14 +95,18 @@ class UringConnection final : private InputHandler,
     is_polled_ = true;
     if (!group_.poller_.AddSocket(descriptor_.get(), *this)) return FinishInput(errno);
     // Its first requests may have waited in the listener's backlog.
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    if (const Duration age = info.tcpi_last_data_recv * 1ms; age >= kMinBacklogTime) {
+    if (const Duration age = ReadLastInputAge(); age >= kMinBacklogTime) {
       const MonotonicTime arrival_time = group_.runtime_.Now() - age;
       timer_.RecordArrival(arrival_time, arrival_time);
       has_unread_input_ = true;
     }
+  }
+
+  Duration ReadLastInputAge() const {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_last_data_recv * 1ms;
   }
 
   void HandleInput(bool is_closing) override {
@@ -110,13 +114,27 @@ class UringConnection final : private InputHandler,
     PrefetchMemory(this, 0, kHotConnectionBytes);
     if (!std::exchange(has_unread_input_, true)) {
       timer_.RecordArrival(group_.runtime_.Now(), group_.last_poll_time_);
+    } else if (is_paused_ && !std::exchange(is_muted_, true)) {
+      // The event of each further packet would cost as much as the refusal of its request.
+      group_.poller_.SetSocketMuted(descriptor_.get(), *this, /*is_muted=*/true);
     }
     is_peer_closing_ |= is_closing;
+    if (is_closing) peer_closed_.NotifyAll();
     if (!is_input_finished_) ReceiveAvailable();
   }
 
-  // A short read has emptied the kernel's buffer, except for the end of the stream.
   void ReceiveAvailable() {
+    if (is_paused_) return NotifyReceiver();
+    if (!is_muted_) [[likely]]
+      return ReadInput();
+    timer_.RecordLaterArrival(group_.runtime_.Now() - ReadLastInputAge() - kKernelTimeResolution);
+    ReadInput();
+    is_muted_ = false;
+    group_.poller_.SetSocketMuted(descriptor_.get(), *this, /*is_muted=*/false);
+  }
+
+  // A short read has emptied the kernel's buffer, except for the end of the stream.
+  void ReadInput() {
     std::vector<char>& buffer = group_.receive_buffer_;
     while (has_unread_input_ && input_.unpublished_size() < GetReadAheadLimit()) {
       if (group_.turn_input_bytes_ >= kMaxPolledBytesPerTurn) return group_.SkipSocket(*this);
@@ -159,6 +177,11 @@ class UringConnection final : private InputHandler,
   void NotifyReceiver() {
     input_changed_.NotifyAll();
     if (listener_ != nullptr) std::exchange(listener_, nullptr)->HandleReadableSocket();
+  }
+
+  bool HasPausedInput() const {
+    return is_paused_ &&
+           (input_.unpublished_size() > 0 || (has_unread_input_ && !is_input_finished_));
   }
 
   ReceiveOutcome PublishInput() {
@@ -307,6 +330,8 @@ class UringConnection final : private InputHandler,
   // The InputPoller reports its input, and the ring has no receive for it.
   bool is_polled_ = false;
   bool has_unread_input_ = false;
+  bool is_paused_ = false;  // See Socket::SetInputPaused.
+  bool is_muted_ = false;   // Implies `has_unread_input_`.
   bool is_peer_closing_ = false;
   int low_watermark_ = 1;
   size_t counted_input_bytes_ = 0;  // Its part of the group's `polled_input_bytes_`.
@@ -332,6 +357,7 @@ class UringSocket final : public Socket {
   static void operator delete(void* /*block*/) {}
 
   Task<Status> Receive() override {
+    connection_.is_paused_ = false;
     connection_.input_.InvalidateViews();
     connection_.ResumeReceiving();
     while (true) {
@@ -345,12 +371,20 @@ class UringSocket final : public Socket {
   ReceiveOutcome TryReceive(InputListener& listener) override {
     connection_.input_.InvalidateViews();
     connection_.ResumeReceiving();
-    const ReceiveOutcome outcome = connection_.PublishInput();
+    const ReceiveOutcome outcome =
+        connection_.HasPausedInput() ? ReceiveOutcome::kPaused : connection_.PublishInput();
     connection_.listener_ = outcome == ReceiveOutcome::kPending ? &listener : nullptr;
     return outcome;
   }
 
   void CancelReceive() override { connection_.listener_ = nullptr; }
+
+  void SetInputPaused(bool is_paused) override {
+    if (!connection_.is_polled_) return;
+    if (std::exchange(connection_.is_paused_, is_paused) == is_paused) return;
+    if (!is_paused) connection_.ResumeReceiving();
+    if (connection_.is_peer_closing_) connection_.peer_closed_.NotifyAll();
+  }
 
   Task<Status> ReceiveInto(std::span<char>& output) override {
     connection_.input_.MoveTo(output);
@@ -375,7 +409,8 @@ class UringSocket final : public Socket {
   void Consume(size_t size) override { connection_.input_.Consume(size); }
 
   Task<> WaitForPeerClose() override {
-    while (!connection_.is_input_finished_ && connection_.error_number_ == 0) {
+    while (!connection_.is_input_finished_ && connection_.error_number_ == 0 &&
+           !(connection_.is_paused_ && connection_.is_peer_closing_)) {
       co_await connection_.peer_closed_.Wait();
     }
   }

@@ -11,7 +11,9 @@ constexpr uint64_t kBytesPerConnection = 12 * kKiB;
 // the first kReservedConnectionCount connections.
 constexpr uint64_t kReservedBytes = 112 * kMiB;
 constexpr uint64_t kReservedConnectionCount = 1000;
-constexpr uint64_t kMinGrantBytes = kMiB;
+// So much is always granted, out of what the caches leave for bursts.
+constexpr uint64_t kSmallBufferGrantDivisor = 32;
+constexpr uint64_t kMinConnectionGrantBytes = kMiB;
 constexpr uint64_t kMinConnectionMemoryBytes = 8 * kMiB;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
@@ -47,8 +49,11 @@ uint64_t SumClientMemory(const NodeCounters& counters) {
 // A reply is in two buffers for a moment, and leaves free heap memory behind.
 void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes) {
   const uint64_t headroom_bytes = SubtractSaturating(node.memory_limit_bytes, resident_bytes);
-  counters.granted_client_bytes =
-      SumClientMemory(counters) + std::max(headroom_bytes / 8, kMinGrantBytes);
+  counters.granted_small_buffer_bytes = std::max(
+      counters.small_buffer_memory.used_bytes() + headroom_bytes / 8,
+      std::min(node.memory_limit_bytes / kSmallBufferGrantDivisor, kMinSmallBufferMemoryBytes));
+  counters.granted_connection_bytes = counters.connection_memory.used_bytes() +
+                                      std::max(headroom_bytes / 4, kMinConnectionGrantBytes);
 }
 
 uint64_t EstimateConnectionBytes(bool uses_tls) { return uses_tls ? 32 * kKiB : 8 * kKiB; }

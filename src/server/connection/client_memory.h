@@ -15,7 +15,7 @@ uint64_t ComputeClientMemoryLimit(uint64_t memory_bytes, uint64_t connection_cou
 void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters);
 // What the caches and buffers of the copies have to leave for the clients.
 uint64_t SumClientMemory(const NodeCounters& counters);
-// Sets NodeCounters::granted_client_bytes. Called whenever the caches are resized.
+// Sets the grants in `counters`. Called whenever the caches are resized.
 void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes);
 
 // Its part of NodeCounters::connection_memory.

@@ -20,7 +20,7 @@ void ClientSession::AddPush(absl::FunctionRef<void(ReplyWriter&)> write) {
   ReplyWriter push(bytes, protocol);
   write(push);
   replies.AddPush(bytes);
-  port.small_buffers.CountBytes(bytes.size());
+  port.small_buffers.CountBytes(*this, bytes.size());
 }
 
 int64_t ClientSession::GetTrackingRedirect() const {

@@ -65,6 +65,8 @@ struct ClientPort {
   uint64_t dropped_connection_count = 0;
   uint64_t http_connection_count = 0;
   MonotonicTime next_http_log_time = MonotonicTime::min();
+  // When a client has last left before its request was read.
+  MonotonicTime last_abandonment_time = MonotonicTime::min();
   LoadCounts load_counts{.slot_loads =
                              context.copy != nullptr ? &context.copy->slot_loads : nullptr};
   DrainTimeEstimator load_drain_time;
@@ -111,7 +113,7 @@ struct ExecWatch {
   uint64_t reply_number = 0;
 };
 
-struct ClientSession final : ClientState {
+struct ClientSession final : ClientState, MonitoredBuffers {
   ClientSession(ClientPort& port, Socket& socket, uint64_t id)
       : port(port),
         socket(socket),
@@ -124,6 +126,7 @@ struct ClientSession final : ClientState {
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() {
     port.observer.DisableTracking(id);
+    port.small_buffers.RemoveSession(*this);
     port.sessions.erase(id);
   }
 
@@ -155,7 +158,7 @@ struct ClientSession final : ClientState {
   bool HasUnfinishedRequest() const {
     // A wait for keys may never end, and has no effect until it does.
     if (blocked != nullptr && blocked->request() != nullptr) return replies.reply_count() > 0;
-    return !socket.input().empty() || multi || !replies.IsIdle();
+    return !socket.input().empty() || has_paused_input || multi || !replies.IsIdle();
   }
   // Whether the running request, or else the last one, may write.
   bool MayWrite() const {
@@ -169,7 +172,6 @@ struct ClientSession final : ClientState {
   Socket& socket;
   ReplyQueue replies;
   LoadShedder shedder;
-  OutputProgress output_progress;
   size_t batch_bytes = 0;                  // Of the parsed requests, until all have executed.
   Notifier dropped{port.context.runtime};  // Ends the connection at once, and discards its output.
   Protocol protocol = Protocol::kResp2;
@@ -193,6 +195,8 @@ struct ClientSession final : ClientState {
   BlockedClient* blocked = nullptr;                  // Set while the running request waits.
   MonotonicTime wakeup_time = MonotonicTime::min();  // Of the last request that has blocked.
   bool has_peer_closed = false;
+  bool is_input_abandoned = false;  // The connection is closed at its next turn.
+  bool has_paused_input = false;    // Input has arrived that the socket has yet to return.
 
   // The watches of the running EXEC and of those whose blocks did not run, oldest first. A client
   // that has missed the reply may send the block again, so each lasts until that is delivered.

@@ -96,6 +96,8 @@ Task<> ConnectionAdmission::AddConnection(std::unique_ptr<Socket> socket) {
       port_.executor.admission().overload_detector().IsOverloaded(runtime_.Now());
   setup_group_.set_weight(is_overloaded ? kOverloadedSetupWeight : SchedulingGroup::kDefaultWeight);
   if (!budget_.CanAdmitClient() && !has_file_wait_timed_out_) co_await WaitForFilesToClose();
+  co_await WaitForAcceptTurn();
+  co_await WaitForMemoryGrant();
   const Status capacity = CheckCapacity();
   if (capacity) {
     has_file_wait_timed_out_ = false;
@@ -116,6 +118,35 @@ Task<> ConnectionAdmission::WaitForFilesToClose() {
          budget_.client_count + budget_.limit / 2 < budget_.shared_limit) {
     has_file_wait_timed_out_ = runtime_.Now() >= deadline;
     if (has_file_wait_timed_out_) break;
+    co_await runtime_.Sleep(kPollInterval);
+  }
+}
+
+// Most of what a connection costs the loop is outside `setup_group_`. While clients time out and
+// reconnect, those costs would leave nothing for the requests, and make the others time out too.
+Task<> ConnectionAdmission::WaitForAcceptTurn() {
+  constexpr Duration kAbandonmentLifetime = 3s;
+  constexpr uint64_t kWorkPerAccept = 128;
+  constexpr Duration kMaxDelay = 20ms;
+  constexpr Duration kPollInterval = 1ms;
+  if (runtime_.Now() >= port_.last_abandonment_time + kAbandonmentLifetime) co_return;
+  const RequestScheduler& scheduler = port_.scheduler;
+  const uint64_t end_work = scheduler.admitted_work() + kWorkPerAccept;
+  const MonotonicTime deadline = runtime_.Now() + kMaxDelay;
+  while (scheduler.WasRecentlyCongested() && scheduler.admitted_work() < end_work &&
+         runtime_.Now() < deadline) {
+    co_await runtime_.Sleep(kPollInterval);
+  }
+}
+
+// The grant is renewed at least twice a second, unless a loop of the node has stalled.
+Task<> ConnectionAdmission::WaitForMemoryGrant() {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kPollInterval = 10ms;
+  const NodeCounters& counters = port_.context.counters;
+  const MonotonicTime deadline = runtime_.Now() + kTimeout;
+  while (counters.connection_memory.used_bytes() >= counters.granted_connection_bytes &&
+         runtime_.Now() < deadline) {
     co_await runtime_.Sleep(kPollInterval);
   }
 }

@@ -24,6 +24,8 @@ class ConnectionAdmission {
 
  private:
   Task<> WaitForFilesToClose();
+  Task<> WaitForAcceptTurn();
+  Task<> WaitForMemoryGrant();
   Status CheckCapacity() const;
   Task<> ServeClient(std::unique_ptr<Socket> socket, CountedDescriptor port_slot,
                      CountedDescriptor descriptor);

@@ -27,6 +27,10 @@ Task<> CancelAbandonedRequests(ClientSession& session) {
   std::optional<uint64_t> observed_number;
   MonotonicTime deadline = kNoDeadline;
   while (true) {
+    // Closing thousands of connections at once would make the remaining clients time out too.
+    session.is_input_abandoned =
+        session.has_paused_input && session.shedder.DetectAbandonedInput(/*is_paused=*/true);
+    if (session.is_input_abandoned) co_return;
     const bool is_broken = !co_await session.socket.WaitForOutput(SIZE_MAX);
     const std::optional<uint64_t> number = session.replies.GetRunningRequestNumber();
     if (std::exchange(observed_number, number) != number) {

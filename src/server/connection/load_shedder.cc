@@ -9,8 +9,6 @@
 namespace pinkv {
 namespace {
 
-constexpr uint16_t kAllSlots = kSlotCount;
-constexpr size_t kBytesPerRefusedSlot = 40;
 // Each pause within a pipeline shortens the required one by this fraction of its length, so a
 // pipeline ends after about a second of pauses.
 constexpr int kRequiredPauseDivisor = 4;
@@ -19,7 +17,9 @@ constexpr Duration kMaxMultiplexerPause = kPipelineEndGap - kPipelineEndGap / kR
 // InputTimes::silence omits the time since the last poll for input.
 constexpr Duration kHoldMargin = 10ms;
 // A client that waits for a refusal sends nothing else, which spares a saturated loop.
-constexpr Duration kLateRefusalDelay = 850ms;
+constexpr Duration kLateRefusalDelay = 800ms;
+// On a congested port, a read also waits for a few long turns of the loop.
+constexpr Duration kMaxCongestedDiskDelay = 250ms;
 // With fewer waiting for it, the disk may be slow, but has no queue that refusals would shorten.
 constexpr uint64_t kMinQueuedReadCount = 32;
 // In an overload, each of those may be a full batch of a multiplexer.
@@ -35,7 +35,7 @@ LoadShedder::LoadShedder(ClientPort& port, Socket& socket, ReplyQueue& replies, 
       replies_(replies),
       timer_(port.context.copy != nullptr ? socket.FindInputTimer() : nullptr),
       client_id_(client_id),
-      reservation_(port.context.counters.client_memory, MemoryReservation::kSmallStepBytes) {}
+      refused_slots_(port.context.counters.client_memory) {}
 
 OverloadDetector& LoadShedder::GetDetector() const {
   return port_.executor.admission().overload_detector();
@@ -43,16 +43,25 @@ OverloadDetector& LoadShedder::GetDetector() const {
 
 bool LoadShedder::IsMultiplexer() const { return required_pause_ <= kMaxMultiplexerPause; }
 
+void LoadShedder::EndWaitForInput() {
+  has_unanswered_requests_ = replies_.reply_count() > 0;
+  wait_end_time_ = port_.context.runtime.Now();
+  if (refused_slots_.empty()) [[likely]]
+    return;
+  sent_reply_count_at_wait_end_ = replies_.CountSentReplies();
+  if (partial_request_bytes_ == 0) replies_.ReleaseHeldReply();
+}
+
 void LoadShedder::EndReceive() {
   if (timer_ == nullptr) return;
   const InputTimes& times = timer_->published();
   received_bytes_ = unjudged_bytes_ = socket_.input().size();
+  is_turn_refused_ = false;
   if (partial_request_bytes_ == 0) {
-    const bool has_unanswered_requests = replies_.reply_count() > 0;
     if (!refused_slots_.empty()) [[unlikely]]
       EndRefusals(times);
-    UpdateRequiredPause(times, has_unanswered_requests);
-    starts_pipeline_ = !has_unanswered_requests;
+    UpdateRequiredPause(times);
+    starts_pipeline_ = !has_unanswered_requests_;
     is_batch_refused_ = false;
   }
   sent_reply_count_at_receive_ = replies_.CountSentReplies();
@@ -60,39 +69,49 @@ void LoadShedder::EndReceive() {
 
 // A pause that ends with nothing outstanding restores the required one, so that the short stalls of
 // many pipelines do not add up.
-void LoadShedder::UpdateRequiredPause(const InputTimes& times, bool has_unanswered_requests) {
-  if (!has_unanswered_requests && refused_slots_.empty()) {
-    required_pause_ = std::min(required_pause_ + times.pause_sum, kPipelineEndGap);
-  } else if (!times.is_throttled) {
-    required_pause_ -= std::min(required_pause_, times.pause_sum / kRequiredPauseDivisor);
+void LoadShedder::UpdateRequiredPause(const InputTimes& times) {
+  Duration pause_sum = times.pause_sum;
+  if (!has_unanswered_requests_ && refused_slots_.empty()) {
+    // Any later part of the input has arrived behind an unanswered one.
+    pause_sum = std::min(pause_sum, times.last_arrival_time - times.first_arrival_time);
+    required_pause_ = std::min(required_pause_ + times.pause_sum - pause_sum, kPipelineEndGap);
   }
+  if (times.is_throttled) return;
+  required_pause_ -= std::min(required_pause_, pause_sum / kRequiredPauseDivisor);
 }
 
 void LoadShedder::EndRefusals(const InputTimes& times) {
-  replies_.ReleaseHeldReply();
   if (times.silence < required_pause_) return;
-  const bool is_new_input = times.first_arrival_time == port_.context.runtime.Now();
+  const bool is_new_input = times.first_arrival_time == wait_end_time_;
   const uint64_t sent_count =
-      is_new_input ? replies_.CountSentReplies() : sent_reply_count_at_receive_;
-  absl::erase_if(refused_slots_, [&](const auto& entry) { return entry.second < sent_count; });
-  if (!refused_slots_.empty()) return;
-  has_forbidden_retry_ = false;
-  refused_slots_.rehash(0);
-  reservation_.Resize(0);
+      is_new_input ? sent_reply_count_at_wait_end_ : sent_reply_count_at_receive_;
+  refused_slots_.RemoveSentRefusals(sent_count);
+  if (refused_slots_.empty()) has_forbidden_retry_ = false;
 }
 
-bool LoadShedder::IsInputAbandoned() const {
-  if (timer_ == nullptr || !starts_pipeline_ || received_bytes_ == 0) return false;
-  const MonotonicTime now = port_.context.runtime.Now();
-  return now - timer_->published().first_arrival_time >=
-         (GetDetector().IsOverloaded(now) ? kMaxInputDelay : kAbandonedRequestTimeout);
-}
-
-bool LoadShedder::JudgeBatch() {
+bool LoadShedder::DetectAbandonedInput(bool is_paused) {
   if (timer_ == nullptr) return false;
+  const MonotonicTime now = port_.context.runtime.Now();
+  const bool starts_pipeline = is_paused ? partial_request_bytes_ == 0 && !has_unanswered_requests_
+                                         : starts_pipeline_ && received_bytes_ > 0;
+  const MonotonicTime arrival_time =
+      is_paused ? wait_end_time_ : timer_->published().first_arrival_time;
+  const Duration timeout =
+      GetDetector().IsOverloaded(now) ? kMaxInputDelay : kAbandonedRequestTimeout;
+  if (!(starts_pipeline || (is_paused && IsMultiplexer())) || now - arrival_time < timeout)
+    return false;
+  port_.last_abandonment_time = now;
+  return true;
+}
+
+bool LoadShedder::JudgeBatch(size_t request_count) {
+  if (timer_ == nullptr) return false;
+  are_reads_refused_ = false;
   const bool starts_pipeline = std::exchange(starts_pipeline_, false);
+  const bool was_paused = std::exchange(was_paused_, false);
   is_batch_refusable_ = starts_pipeline || IsMultiplexer();
-  if (!is_batch_refusable_) {
+  // If the younger part of a late turn executed, every turn would, and the wait would go on rising.
+  if (!is_batch_refusable_ || is_turn_refused_) {
     unjudged_bytes_ = socket_.input().size();
     return is_batch_refused_;
   }
@@ -101,7 +120,11 @@ bool LoadShedder::JudgeBatch() {
   unjudged_bytes_ = socket_.input().size();
   OverloadDetector& detector = GetDetector();
   Duration delay = now - arrival_time;
-  if (starts_pipeline) detector.AddSample(now, OverloadDetector::kInput, delay);
+  if (was_paused) {
+    detector.AddSample(now, OverloadDetector::kPausedInput, delay);
+  } else if (starts_pipeline) {
+    detector.AddSample(now, OverloadDetector::kInput, delay);
+  }
   if (IsMultiplexer()) {
     const Duration commit_delay = EstimateCommitDelay(now);
     delay = std::max(delay, commit_delay);
@@ -111,10 +134,30 @@ bool LoadShedder::JudgeBatch() {
   }
   const Duration disk_delay = EstimateDiskDelay(now);
   detector.AddSample(now, OverloadDetector::kDiskReads, disk_delay);
-  const Duration limit = IsMultiplexer() ? detector.GetBacklogLimit(now) : kMaxInputDelay;
+  const Duration limit = IsMultiplexer()
+                             ? detector.GetBacklogLimit(now, port_.scheduler.CountPausedPipelines())
+                             : kMaxInputDelay;
   is_input_late_ = detector.ExceedsDelayLimit(now, delay, limit);
-  is_batch_refused_ = is_input_late_ || detector.ExceedsDelayLimit(now, disk_delay);
-  return is_batch_refused_;
+  is_turn_refused_ = was_paused && is_input_late_;
+  const Duration disk_limit =
+      port_.scheduler.WasRecentlyCongested() ? kMaxCongestedDiskDelay : kMaxQueueingDelay;
+  const bool is_disk_late =
+      !is_input_late_ && detector.ExceedsDelayLimit(now, disk_delay, disk_limit);
+  // A part of a pipeline is of little use to its client.
+  are_reads_refused_ =
+      is_disk_late && (IsMultiplexer() || (request_count == 1 && unjudged_bytes_ == 0));
+  is_batch_refused_ = is_input_late_ || (is_disk_late && !are_reads_refused_);
+  return is_input_late_ || is_disk_late;
+}
+
+bool LoadShedder::MayReadDisk(const Request& request) const {
+  const Command& command = *request.command;
+  if (command.handler == nullptr) return true;
+  const Store& store = port_.context.copy->store;
+  return std::ranges::any_of(request.keys, [&](const Key& key) {
+    return (command.reads_values && store.IsColdValue(request.slot, key.digest)) ||
+           store.IsColdCollection(request.slot, key.digest);
+  });
 }
 
 // Of the batch's first request. The bytes of one receive are assumed to have arrived evenly.
@@ -128,33 +171,35 @@ MonotonicTime LoadShedder::EstimateArrivalTime() const {
 }
 
 Duration LoadShedder::EstimateDiskDelay(MonotonicTime now) {
-  const uint64_t min_count =
-      GetDetector().IsOverloaded(now) ? kMinOverloadedReadCount : kMinQueuedReadCount;
+  const bool is_overloaded = GetDetector().IsOverloaded(now);
+  const uint64_t min_count = is_overloaded ? kMinOverloadedReadCount : kMinQueuedReadCount;
   Duration delay{};
   const LoadCounts& loads = port_.load_counts;
   if (loads.started_count - loads.finished_count >= min_count) {
-    delay = port_.load_drain_time.EstimateDrainTime(now, loads.started_count, loads.finished_count);
+    delay = port_.load_drain_time.EstimateDrainTime(now, loads.started_count, loads.finished_count,
+                                                    is_overloaded);
   }
   // These are the reads of values that are too large to be loaded ahead.
   const ReadMemoryLimiter& reads = port_.context.copy->store.context().value_reads;
   if (reads.permit_count() < min_count) return delay;
-  return std::max(delay, port_.read_drain_time.EstimateDrainTime(now, reads.requested_bytes(),
-                                                                 reads.released_bytes()));
+  return std::max(delay, port_.read_drain_time.EstimateDrainTime(
+                             now, reads.requested_bytes(), reads.released_bytes(), is_overloaded));
 }
 
 Duration LoadShedder::EstimateCommitDelay(MonotonicTime now) {
   const Store& store = port_.context.copy->store;
   if (replies_.reply_count() < kMinQueuedReplyCount || !store.is_writing()) return {};
   return port_.commit_drain_time.EstimateDrainTime(now, store.GetPendingEnd().value,
-                                                   store.commit_address().value);
+                                                   store.commit_address().value,
+                                                   GetDetector().IsOverloaded(now));
 }
 
 bool LoadShedder::TryRefuseBatch() { return is_batch_refused_ |= is_batch_refusable_; }
 
 const Refusal* LoadShedder::FindOverloadRefusal(std::optional<SlotId> slot) const {
-  const bool is_refused = slot ? is_batch_refused_ || refused_slots_.contains(slot->value) ||
-                                     refused_slots_.contains(kAllSlots)
-                               : !refused_slots_.empty();
+  const bool is_refused =
+      slot ? is_batch_refused_ || is_request_refused_ || refused_slots_.Contains(*slot)
+           : !refused_slots_.empty();
   if (!is_refused) return nullptr;
   const bool forbids_retry =
       has_forbidden_retry_ || GetDetector().IsOverloadLasting(port_.context.runtime.Now());
@@ -164,9 +209,10 @@ const Refusal* LoadShedder::FindOverloadRefusal(std::optional<SlotId> slot) cons
 void LoadShedder::RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal) {
   has_forbidden_retry_ |= refusal.message == GetLastingOverloadRefusal().message;
   ++port_.context.copy->overload_refusal_count;
-  const bool has_memory = reservation_.TryResize(refused_slots_.size() * kBytesPerRefusedSlot);
-  refused_slots_.try_emplace(slot && has_memory ? slot->value : kAllSlots,
-                             replies_.CountSentReplies() + replies_.reply_count());
+  // A repetition does not prolong a refusal, or a busy slot of a multiplexer would never recover.
+  if (is_batch_refused_ || !slot || !refused_slots_.Contains(*slot)) {
+    refused_slots_.AddRefusal(slot, replies_.CountSentReplies() + replies_.reply_count());
+  }
   if (required_pause_ == 0s) return;
   const InputTimes& times = timer_->published();
   MonotonicTime deadline = times.read_time + required_pause_ + kHoldMargin;

@@ -5,6 +5,8 @@
 //     does not count as its own queue.
 //   - A multiplexer, which keeps sending while it has unanswered requests, is judged by the age of
 //     each batch.
+//   - On a congested port, all input of a turn is refused if its oldest request is late.
+//   - If only the disk is late, a multiplexer or a single request is refused only if it would read.
 //
 // The rule of pipeline order in pipeline_refusals.h applies. Such a refusal is never that of a held
 // reply, and it must not hold the replies of a multiplexer, so its pipeline is tracked here. It
@@ -13,12 +15,11 @@
 // for that pause, but only until more input arrives. See journal/admission-control.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <optional>
 
 #include "runtime/async/input_timer.h"
+#include "server/connection/refused_slots.h"
 #include "server/connection/reply_queue.h"
 #include "server/execution/overload_detector.h"
 
@@ -30,27 +31,41 @@ class LoadShedder {
  public:
   LoadShedder(ClientPort& port, Socket& socket, ReplyQueue& replies, uint64_t client_id);
 
-  // Called around each wait for input.
+  // Called before each wait for input, when the input arrives, and when the socket returns it.
   void BeginReceive() { partial_request_bytes_ = socket_.input().size(); }
+  void EndWaitForInput();
   void EndReceive();
-  // For a connection whose client has closed it. True if it has left before its new input is
-  // parsed.
-  bool IsInputAbandoned() const;
-  // For the batch that was parsed last. Returns true if its requests on slots are refused.
-  bool JudgeBatch();
+  // Called when a congested port gives the connection its turn.
+  void RecordResumption() { was_paused_ = true; }
+  // After a batch. False if the rest of the input is cheap, or would be late by its next turn.
+  bool IsTurnOver() const { return !is_batch_refused_ && !IsMultiplexer(); }
+  // For a connection whose client has closed it. True if the client has given up on a pipeline that
+  // has not started, which the port then records. `is_paused` if that has yet to be received.
+  bool DetectAbandonedInput(bool is_paused);
+  // For the batch that was parsed last. Returns true if it must not read the disk: its requests on
+  // slots are then refused, or only those that would.
+  bool JudgeBatch(size_t request_count);
+  // Called before each request of the batch.
+  void JudgeRequest(const Request& request, bool is_in_multi) {
+    is_request_refused_ = are_reads_refused_ && (is_in_multi || MayReadDisk(request));
+  }
   // Refuses the rest of the running batch, unless it belongs to a pipeline that has been admitted.
   bool TryRefuseBatch();
+  bool is_batch_refused() const { return is_batch_refused_; }
   void RefuseBatch() { is_batch_refused_ = timer_ != nullptr; }
 
   // The next two are those of ClientState.
   const Refusal* FindRefusal(std::optional<SlotId> slot) const {
-    return is_batch_refused_ || !refused_slots_.empty() ? FindOverloadRefusal(slot) : nullptr;
+    return is_batch_refused_ || is_request_refused_ || !refused_slots_.empty()
+               ? FindOverloadRefusal(slot)
+               : nullptr;
   }
   void RecordRefusal(std::optional<SlotId> slot, const Refusal& refusal);
 
  private:
   bool IsMultiplexer() const;
-  void UpdateRequiredPause(const InputTimes& times, bool has_unanswered_requests);
+  bool MayReadDisk(const Request& request) const;
+  void UpdateRequiredPause(const InputTimes& times);
   void EndRefusals(const InputTimes& times);
   MonotonicTime EstimateArrivalTime() const;
   Duration EstimateDiskDelay(MonotonicTime now);
@@ -71,14 +86,20 @@ class LoadShedder {
   bool starts_pipeline_ = true;  // Of the next batch.
   bool is_batch_refusable_ = false;
   bool is_batch_refused_ = false;
-  bool is_input_late_ = false;  // The loop, and not the disk, is why.
+  bool are_reads_refused_ = false;  // Of the disk, in the running batch.
+  bool is_request_refused_ = false;
+  bool is_turn_refused_ = false;  // So is the rest of the received input.
+  bool is_input_late_ = false;    // The loop, and not the disk, is why.
   // No request is retried without the earlier ones, so this lasts as long as `refused_slots_`.
   bool has_forbidden_retry_ = false;
   StandingDelayMonitor backlog_monitor_;
   uint64_t sent_reply_count_at_receive_ = 0;
-  // The number of the first refusal of each slot. The key kSlotCount stands for all slots.
-  absl::flat_hash_map<uint16_t, uint64_t> refused_slots_;
-  MemoryReservation reservation_;
+  // The state at EndWaitForInput.
+  MonotonicTime wait_end_time_;
+  uint64_t sent_reply_count_at_wait_end_ = 0;
+  bool has_unanswered_requests_ = false;
+  bool was_paused_ = false;  // Before the next batch.
+  RefusedSlots refused_slots_;
 };
 
 }  // namespace pinkv

@@ -64,6 +64,10 @@ void ReplyQueue::FinishReply(const ReplyCondition& condition) {
     last_write_address_ = condition.barrier.address;
   }
   writer_reservation_.Resize(0);
+  // The refusal may have replaced a large reply, and may be held.
+  if (condition.outcome == ReplyCondition::kRefusal &&
+      bytes_.capacity() > 2 * bytes_.size() + kMaxRetainedBytes)
+    bytes_.shrink_to_fit();
   ChargeOutput();
   if (sent_reply_count_ > 0) DiscardSentReplies();
   if (is_watching()) return;

@@ -51,6 +51,7 @@ RequestPipeline::~RequestPipeline() {
   CancelLoads();
   socket_.CancelReceive();
   port_.scheduler.Dequeue(*this);
+  port_.scheduler.RecordBatchEnd(*this);
 }
 
 bool RequestPipeline::StartTask(Task<> task) {
@@ -72,8 +73,25 @@ void RequestPipeline::HandleReadableSocket() {
   port_.scheduler.Enqueue(*this, Step::kReceive);
 }
 
+Step RequestPipeline::ResumeInput() {
+  session_.shedder.RecordResumption();
+  if (std::exchange(has_unparsed_input_, false) || session_.is_input_abandoned) return Step::kParse;
+  socket_.SetInputPaused(false);
+  return Step::kReadSocket;
+}
+
 bool RequestPipeline::TryReceive() {
+  if (!session_.has_paused_input && port_.scheduler.IsCongested()) socket_.SetInputPaused(true);
   const ReceiveOutcome outcome = socket_.TryReceive(*this);
+  if (outcome == ReceiveOutcome::kPaused) {
+    EndWaitForInput();
+    port_.scheduler.Enqueue(*this, Step::kResume);
+  }
+  // Its input was only a part of a TLS record, or had been read already.
+  if (outcome == ReceiveOutcome::kPending && std::exchange(session_.has_paused_input, false)) {
+    session_.replies.BeginReceive();
+    port_.scheduler.RecordBatchEnd(*this);
+  }
   if (outcome == ReceiveOutcome::kReceived) EndReceive();
   if (outcome == ReceiveOutcome::kEnded) session_.replies.Close();
   return outcome == ReceiveOutcome::kReceived;
@@ -92,12 +110,21 @@ void RequestPipeline::BeginReceive() {
 void RequestPipeline::WaitForInput() {
   session_.replies.BeginReceive();
   session_.shedder.BeginReceive();
+  if (!port_.scheduler.IsCongested()) socket_.SetInputPaused(false);
   if (TryReceive()) port_.scheduler.Enqueue(*this, Step::kParse);
 }
 
-void RequestPipeline::EndReceive() {
-  has_unrecorded_input_ = true;
+void RequestPipeline::EndWaitForInput() {
+  session_.has_paused_input = true;
   session_.replies.EndReceive();
+  session_.shedder.EndWaitForInput();
+}
+
+void RequestPipeline::EndReceive() {
+  if (!session_.has_paused_input) EndWaitForInput();
+  session_.has_paused_input = false;
+  if (port_.scheduler.IsCongested()) socket_.SetInputPaused(true);
+  has_unrecorded_input_ = true;
   session_.shedder.EndReceive();
   if (!session_.exec_watches.empty()) EndWatchesOfDeliveredReplies(session_);
   session_.routing.replica_read = ReplicaRead::kBeforeReadIndex;
@@ -140,7 +167,10 @@ Task<Status> RequestPipeline::ReceiveLargeRequest() {
 
 bool RequestPipeline::ParseBatch() {
   task_.reset();
-  if (session_.has_peer_closed && session_.shedder.IsInputAbandoned()) session_.replies.Close();
+  if (session_.is_input_abandoned ||
+      (session_.has_peer_closed && session_.shedder.DetectAbandonedInput(/*is_paused=*/false))) {
+    session_.replies.Close();
+  }
   if (session_.replies.is_closed()) return false;
   is_restricted_ = !session_.access.is_authenticated();
   batch_.SetRestricted(is_restricted_);
@@ -149,6 +179,7 @@ bool RequestPipeline::ParseBatch() {
   const size_t size = batch_.Parse(input, port_.commands, port_.FindStore());
   if (size == 0 && !batch_.rejection()) {
     batch_.ReleaseStorage(port_.request_lists);
+    port_.scheduler.RecordBatchEnd(*this);
     BeginReceive();
     return false;
   }
@@ -189,8 +220,8 @@ void RequestPipeline::BeginBatch() {
     port_.context.copy->replicator.RecordInput(requests().has_time_dependent_write());
   }
   session_.batch_bytes = requests().size() * SmallBufferMonitor::kBytesPerRequest;
-  port_.small_buffers.CountBytes(session_.batch_bytes);
-  if (session_.shedder.JudgeBatch() || port_.small_buffers.is_exhausted()) return;
+  port_.small_buffers.CountBytes(session_, session_.batch_bytes);
+  if (session_.shedder.JudgeBatch(requests().size()) || port_.small_buffers.is_exhausted()) return;
   // A request that is only redirected must not wait for the disk, which may have failed.
   needs_data_ = !requests().lookups().empty() && (store->is_writing() || MayReadAsReplica());
   if (!needs_data_) return;
@@ -202,11 +233,18 @@ void RequestPipeline::HandleLoadedBatch() { port_.scheduler.Enqueue(*this, Step:
 
 bool RequestPipeline::ExecuteBatch() {
   if (has_more_loads() && StartLoads()) return false;
-  return StartTask(RunBatch());
+  if (StartTask(RunBatch())) return true;
+  if (needs_data_ && session_.blocked == nullptr) {
+    port_.scheduler.RecordWaitingBatch(*this);
+  } else {
+    port_.scheduler.RecordBatchEnd(*this);
+  }
+  return false;
 }
 
 Task<> RequestPipeline::RunBatch() {
   ReplyQueue& replies = session_.replies;
+  if (session_.shedder.is_batch_refused()) request_index_ = RefuseDataCommands(*request_index_);
   for (size_t index = *request_index_; index < requests().size(); ++index) {
     request_index_ = index;
     if ((index + 1) % kRequestsPerClockCheck == 0 && runtime_.IsTimeSliceOver()) {
@@ -223,6 +261,7 @@ Task<> RequestPipeline::RunBatch() {
         sample_weight > 0 ? runtime_.ReadPreciseTime() : start_time;
     if (port_.small_buffers.is_exhausted()) [[unlikely]]
       session_.shedder.RefuseBatch();
+    session_.shedder.JudgeRequest(request, session_.multi != nullptr);
     ReplyWriter reply = replies.CreateWriter(session_.protocol);
     auto execute = session_.multi ? HandleRequestInMulti : ExecuteRequest;
     if (session_.is_resp2_subscriber) [[unlikely]]
@@ -237,7 +276,7 @@ Task<> RequestPipeline::RunBatch() {
       SampleSlot(request, condition, sample_weight, precise_start_time, reply_bytes.size());
     }
     replies.FinishReply(condition);
-    port_.small_buffers.CountBytes(reply_bytes.size());
+    port_.small_buffers.CountBytes(session_, reply_bytes.size());
     // The latency of a MULTI block is that of its EXEC.
     if (sample_weight > 0 && !session_.multi) [[unlikely]] {
       replies.AddLatencySample({request.command, sample_weight, EstimateArrivalTime(),
@@ -255,6 +294,33 @@ Task<> RequestPipeline::RunBatch() {
   FinishBatch();
 }
 
+// The general path gives the same replies, at twice the cost.
+size_t RequestPipeline::RefuseDataCommands(size_t index) {
+  ReplyQueue& replies = session_.replies;
+  if (session_.multi || session_.is_resp2_subscriber || session_.watch || IsOutputFull() ||
+      replies.is_closed())
+    return index;
+  for (; index < requests().size(); ++index) {
+    const Request request = requests().GetRequest(index);
+    const Command& command = *request.command;
+    if (command.handler == nullptr || !session_.access.Permits(command) ||
+        port_.router.FindRoute(request.slot).kind != Route::kPrimary ||
+        replies.FindRefusal(request.slot, ServingRole::kPrimary) != nullptr) {
+      break;
+    }
+    const Refusal& refusal = *session_.shedder.FindRefusal(request.slot);
+    session_.shedder.RecordRefusal(request.slot, refusal);
+    session_.last_command = &command;
+    ++port_.request_count;
+    port_.statistics.CountRequest(command, runtime_.Now());
+    ReplyWriter reply = replies.CreateWriter(session_.protocol);
+    const ReplyCondition condition = WriteRefusal(refusal, reply);
+    port_.statistics.CountReply(command, reply.GetBytesFrom(0));
+    replies.FinishReply(condition);
+  }
+  return index;
+}
+
 Task<> RequestPipeline::RejectRequest(const RequestBatch::Rejection& rejection) {
   ReplyQueue& replies = session_.replies;
   if (rejection.is_http) co_return DropHttpConnection(session_);
@@ -269,14 +335,19 @@ Task<> RequestPipeline::RejectRequest(const RequestBatch::Rejection& rejection) 
 
 void RequestPipeline::FinishBatch() {
   session_.batch_bytes = 0;
+  port_.scheduler.RecordBatchEnd(*this);
   batch_.ReleaseStorage(port_.request_lists);
   const bool is_authenticated = session_.access.is_authenticated();
   if (is_restricted_ && !is_authenticated && !session_.access.CountUnauthenticatedRequest()) {
     session_.replies.Close();
   }
   if (session_.replies.is_closed()) return;
-  if (!is_authenticated || !socket_.input().empty())
-    return port_.scheduler.Enqueue(*this, Step::kParse);
+  if (!is_authenticated) return port_.scheduler.Enqueue(*this, Step::kParse);
+  if (!socket_.input().empty()) {
+    has_unparsed_input_ =
+        port_.scheduler.CountPausedPipelines() > 0 && session_.shedder.IsTurnOver();
+    return port_.scheduler.Enqueue(*this, has_unparsed_input_ ? Step::kResume : Step::kParse);
+  }
   input_reservation_.Resize(0);
   WaitForInput();
 }

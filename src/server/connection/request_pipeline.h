@@ -28,6 +28,8 @@ class RequestPipeline final : public RequestScheduler::Entry,
   explicit RequestPipeline(ClientSession& session);
   ~RequestPipeline();
 
+  // Step::kResume. Returns the next step.
+  RequestScheduler::Step ResumeInput();
   // Step::kReceive. Returns true if ParseBatch is next.
   bool TryReceive();
   size_t GetInputSize() const { return socket_.input().size(); }
@@ -52,6 +54,8 @@ class RequestPipeline final : public RequestScheduler::Entry,
 
   void BeginReceive();
   void WaitForInput();
+  // Called when input has arrived, which may be long before it is read.
+  void EndWaitForInput();
   void EndReceive();
   Task<> ReceiveInTask(Task<Status> receive);
   Task<Status> ReceiveBeforeLoginDeadline();
@@ -64,6 +68,9 @@ class RequestPipeline final : public RequestScheduler::Entry,
   Task<> ReleaseLargeBatch();
   // Executes the batch from `request_index_` on.
   Task<> RunBatch();
+  // Answers requests of a refused batch from `index` on, and returns the index of the first one
+  // that needs the general path.
+  size_t RefuseDataCommands(size_t index);
   Task<> RejectRequest(const RequestBatch::Rejection& rejection);
   void FinishBatch();
   // Cancels the running request, if that is safe, and routes it again.
@@ -83,6 +90,7 @@ class RequestPipeline final : public RequestScheduler::Entry,
   Socket& socket_;
   InputTick* const tick_ = runtime_.FindInputTick();
   bool has_unrecorded_input_ = true;  // See Replicator::RecordInput.
+  bool has_unparsed_input_ = false;   // Of a pipeline that waits for Step::kResume.
   bool needs_data_ = false;
   bool is_restricted_ = false;  // The batch was parsed before a login.
   bool is_in_commit_group_ = false;

@@ -22,25 +22,47 @@ constexpr size_t kInputBytesPerRequest = 512;
 constexpr size_t kPipelinesPerBacklogTask = 8;
 // So many time slices fill a turn of the loop.
 constexpr size_t kMinBacklogTaskCount = 5;
+// A pause costs a request one more turn of the loop, which is little beside such a backlog.
+constexpr size_t kMinCongestedPipelineCount = 16;
+constexpr Duration kMinCongestionDuration = 30ms;
+constexpr Duration kCongestionLifetime = 300ms;
+// A request takes about five turns of the loop. Shorter ones would commit too few requests each.
+constexpr Duration kCongestedTurnDuration = 12ms;
+constexpr size_t kMaxResumedRequestCount = 512;
+// They keep the disk and the loop busy. More would only wait for a lock or a read, and take memory.
+constexpr uint32_t kMaxStartedRequestCount = 2048;
+// A pipeline that is resumed earlier reaches its admission within kMaxInputDelay.
+constexpr Duration kMinLatePause = kMaxInputDelay - 100ms;
+// A late turn ends in a refusal, and its system calls cost as much as one or two requests.
+constexpr uint64_t kWorkPerLateTurn = 24;
+constexpr uint64_t kMaxLateTurnCredit = 128 * kWorkPerLateTurn;
+constexpr Duration kResumePollInterval = 500us;
 
 }  // namespace
 
 RequestScheduler::RequestScheduler(Runtime& runtime, Store* store, SchedulingGroup& group)
-    : runtime_(runtime), work_added_(runtime), scope_(runtime, &group) {
+    : runtime_(runtime), work_added_(runtime), pipeline_paused_(runtime), scope_(runtime, &group) {
   if (store != nullptr) prefetcher_.emplace(*store);
   scope_.Spawn(RunNewWork());
+  scope_.Spawn(ResumePausedPipelines());
 }
 
 void RequestScheduler::Enqueue(RequestPipeline& pipeline, Step step) {
   AddToQueue(pipeline, step);
+  if (step == Step::kResume) {
+    static_cast<Entry&>(pipeline).pause_time_ = runtime_.Now();
+    return pipeline_paused_.NotifyAll();
+  }
   if (!std::exchange(has_new_work_, true)) work_added_.NotifyAll();
 }
 
 void RequestScheduler::AddToQueue(RequestPipeline& pipeline, Step step) {
+  if (CountBacklog() < kMinCongestedPipelineCount) short_backlog_time_ = runtime_.Now();
   Entry& entry = pipeline;
   entry.step_ = step;
   entry.request_count_ = step == Step::kExecute ? pipeline.requests().size() : 0;
   executable_request_count_ += entry.request_count_;
+  if (entry.request_count_ > 0) entry.last_batch_size_ = entry.request_count_;
   GetQueue(step).push_back(entry);
 }
 
@@ -69,6 +91,79 @@ Task<> RequestScheduler::RunNewWork() {
     }
     for (; backlog_task_count_ < ComputeBacklogTaskCount(); ++backlog_task_count_) {
       scope_.Spawn(RunBacklog());
+    }
+  }
+}
+
+void RequestScheduler::RecordWaitingBatch(RequestPipeline& pipeline) {
+  Entry& entry = pipeline;
+  started_requests_.AddRequests(entry.ticket_, runtime_.Now(), pipeline.requests().size());
+}
+
+bool RequestScheduler::HasMaxStartedRequests() const {
+  return started_requests_.CountRequests(runtime_.Now()) >= kMaxStartedRequestCount;
+}
+
+bool RequestScheduler::IsCongested() const {
+  return (CountBacklog() >= kMinCongestedPipelineCount &&
+          runtime_.Now() - short_backlog_time_ >= kMinCongestionDuration) ||
+         HasMaxStartedRequests();
+}
+
+bool RequestScheduler::WasRecentlyCongested() const {
+  return runtime_.Now() < last_congestion_time_ + kCongestionLifetime;
+}
+
+void RequestScheduler::DemoteLatePipelines() {
+  const MonotonicTime now = runtime_.Now();
+  const Queue& paused = GetQueue(Step::kResume);
+  while (!paused.empty() && now - paused.front().pause_time_ >= kMinLatePause) {
+    AddToQueue(*TakeFirst(Step::kResume), Step::kResumeLate);
+  }
+}
+
+// Late pipelines get a fixed part of the loop, and whatever the others cannot use.
+RequestPipeline* RequestScheduler::TakePausedPipeline() {
+  const size_t count = CountWaitingPipelines() + GetQueue(Step::kReadSocket).size();
+  const bool has_late_pipeline = !GetQueue(Step::kResumeLate).empty();
+  if (has_late_pipeline && admitted_work_ >= next_late_turn_work_) {
+    const uint64_t min_work = admitted_work_ - std::min(admitted_work_, kMaxLateTurnCredit);
+    next_late_turn_work_ = std::max(next_late_turn_work_, min_work) + kWorkPerLateTurn;
+    return TakeFirst(Step::kResumeLate);
+  }
+  const Queue& paused = GetQueue(Step::kResume);
+  if (paused.empty() || HasMaxStartedRequests()) {
+    return count < max_resumed_request_count_ ? TakeFirst(Step::kResumeLate) : nullptr;
+  }
+  const bool has_room = count * paused.front().last_batch_size_ < max_resumed_request_count_;
+  return has_room ? TakeFirst(Step::kResume) : nullptr;
+}
+
+void RequestScheduler::AdaptResumedRequestCount(Duration turn_duration) {
+  const size_t eighths = turn_duration > kCongestedTurnDuration ? 6 : 9;
+  max_resumed_request_count_ = std::clamp(max_resumed_request_count_ * eighths / 8,
+                                          kRequestsPerGroup, kMaxResumedRequestCount);
+}
+
+// Sockets are read between two turns, because a turn's time must follow the arrival of its
+// requests.
+Task<> RequestScheduler::ResumePausedPipelines() {
+  max_resumed_request_count_ = kMaxResumedRequestCount;
+  while (true) {
+    while (CountPausedPipelines() == 0) co_await pipeline_paused_.Wait();
+    co_await runtime_.WaitForEndOfTurn();
+    DemoteLatePipelines();
+    while (RequestPipeline* pipeline = TakePausedPipeline()) {
+      Entry& entry = *pipeline;
+      started_requests_.AddRequests(entry.ticket_, runtime_.Now(), entry.last_batch_size_);
+      Enqueue(*pipeline, pipeline->ResumeInput());
+    }
+    const MonotonicTime turn_time = runtime_.Now();
+    if (CountPausedPipelines() >= kMinCongestedPipelineCount) last_congestion_time_ = turn_time;
+    co_await runtime_.Sleep(GetQueue(Step::kReadSocket).empty() ? kResumePollInterval : 1us);
+    AdaptResumedRequestCount(runtime_.Now() - turn_time);
+    while (RequestPipeline* pipeline = TakeFirst(Step::kReadSocket)) {
+      Enqueue(*pipeline, Step::kReceive);
     }
   }
 }
@@ -128,7 +223,10 @@ size_t RequestScheduler::ParseGroup() {
     count += std::max<size_t>(has_batch ? pipeline->requests().size() : 0, 1);
     if (!has_batch) continue;
     parsed_pipelines_.push_back(pipeline);
-    if (pipeline->needs_data()) prefetcher_->AddRequests(pipeline->requests());
+    ++admitted_work_;
+    if (!pipeline->needs_data()) continue;
+    prefetcher_->AddRequests(pipeline->requests());
+    admitted_work_ += pipeline->requests().size();
   }
   if (prefetcher_) prefetcher_->Flush();
   return count;
@@ -139,6 +237,7 @@ bool RequestScheduler::StartLoads() {
   for (RequestPipeline* pipeline : parsed_pipelines_) {
     if (pipeline->StartLoads()) {
       has_started_reads = true;
+      RecordWaitingBatch(*pipeline);
     } else {
       AddToQueue(*pipeline, Step::kExecute);
     }

@@ -3,6 +3,9 @@
 //
 // A connection has no task here. It is in at most one queue, and in none while it waits for input
 // or for its reads, or while one of its requests has suspended. See journal/flat-request-path.md.
+//
+// Under a standing backlog the port is congested. Its connections then wait for their turn with
+// paused sockets, and only a few at a time enter the stages. See journal/paused-input.md.
 #pragma once
 
 #include <array>
@@ -14,6 +17,7 @@
 #include "runtime/async/runtime.h"
 #include "runtime/async/synchronization.h"
 #include "runtime/async/task_scope.h"
+#include "server/connection/recent_request_counter.h"
 #include "server/connection/request_prefetcher.h"
 
 namespace pinkv {
@@ -22,8 +26,8 @@ class RequestPipeline;
 
 class RequestScheduler {
  public:
-  // The queues, by the next step of their connections.
-  enum class Step : uint8_t { kReceive, kParse, kExecute };
+  // The queues, by the next step of their connections. Only a congested port uses the first three.
+  enum class Step : uint8_t { kResumeLate, kResume, kReadSocket, kReceive, kParse, kExecute };
 
   // The base class of RequestPipeline.
   class Entry : public boost::intrusive::list_base_hook<> {
@@ -31,6 +35,9 @@ class RequestScheduler {
 
     Step step_ = Step::kReceive;
     uint32_t request_count_ = 0;  // For Step::kExecute.
+    uint32_t last_batch_size_ = 1;
+    RecentRequestCounter::Ticket ticket_;
+    MonotonicTime pause_time_;  // For Step::kResume.
   };
 
   // `store` is null on the seed port.
@@ -41,19 +48,40 @@ class RequestScheduler {
   // Has no effect unless it is in a queue.
   void Dequeue(Entry& entry);
 
+  // A batch counts against the start of others from when it has to wait, or is resumed, to its end.
+  void RecordWaitingBatch(RequestPipeline& pipeline);
+  void RecordBatchEnd(Entry& entry) { started_requests_.RemoveRequests(entry.ticket_); }
+
+  bool IsCongested() const;
+  // True if many pipelines were paused within the last few turns.
+  bool WasRecentlyCongested() const;
+  // The cumulative count of the admitted requests, and of all batches for their system calls.
+  uint64_t admitted_work() const { return admitted_work_; }
+  size_t CountPausedPipelines() const {
+    return GetQueue(Step::kResume).size() + GetQueue(Step::kResumeLate).size();
+  }
+
  private:
   using Queue = boost::intrusive::list<Entry>;
 
   Queue& GetQueue(Step step) { return queues_[std::to_underlying(step)]; }
-  size_t CountWaitingPipelines() {
+  const Queue& GetQueue(Step step) const { return queues_[std::to_underlying(step)]; }
+  size_t CountWaitingPipelines() const {
     return GetQueue(Step::kParse).size() + GetQueue(Step::kExecute).size();
   }
+  bool HasMaxStartedRequests() const;
+  void DemoteLatePipelines();
+  // Null if none may be resumed now.
+  RequestPipeline* TakePausedPipeline();
+  void AdaptResumedRequestCount(Duration turn_duration);
+  size_t CountBacklog() const { return CountPausedPipelines() + CountWaitingPipelines(); }
   void AddToQueue(RequestPipeline& pipeline, Step step);
   // Null if the queue is empty.
   RequestPipeline* TakeFirst(Step step);
 
   // Runs new work in the turn in which it arrives, as far as the time slice allows.
   Task<> RunNewWork();
+  Task<> ResumePausedPipelines();
   // Competes with the group's other tasks that have yielded.
   Task<> RunBacklog();
   size_t ComputeBacklogTaskCount();
@@ -70,14 +98,21 @@ class RequestScheduler {
   bool ExecuteBatches();
 
   Runtime& runtime_;
-  std::array<Queue, 3> queues_;
+  std::array<Queue, 6> queues_;
   size_t executable_request_count_ = 0;
   bool has_new_work_ = false;
   MonotonicTime last_read_time_ = MonotonicTime::min();
   size_t backlog_task_count_ = 0;
+  RecentRequestCounter started_requests_;
+  MonotonicTime last_congestion_time_ = MonotonicTime::min();
+  uint64_t admitted_work_ = 0;
+  uint64_t next_late_turn_work_ = 0;  // The `admitted_work_` at which a late pipeline has its turn.
+  size_t max_resumed_request_count_ = 0;  // In the stages at a time. It follows the turns' length.
+  MonotonicTime short_backlog_time_;      // When a pipeline last joined a short backlog.
   std::vector<RequestPipeline*> parsed_pipelines_;
   std::optional<RequestPrefetcher> prefetcher_;  // Absent on the seed port.
   Notifier work_added_;
+  Notifier pipeline_paused_;
   TaskScope scope_;
 };
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "server/connection/client_memory.h"
 #include "server/connection/client_session.h"
 
 namespace pinkv {
@@ -26,6 +25,10 @@ bool IsAbove(const MemoryQuota& quota, uint64_t percent) {
   return quota.used_bytes() > quota.limit_bytes() / 100 * percent;
 }
 
+uint64_t GetGrantedBytes(const ClientPort& port) {
+  return port.context.counters.granted_small_buffer_bytes;
+}
+
 }  // namespace
 
 SmallBufferMonitor::SmallBufferMonitor(ClientPort& port, Executor& executor, MemoryQuota& quota)
@@ -33,38 +36,69 @@ SmallBufferMonitor::SmallBufferMonitor(ClientPort& port, Executor& executor, Mem
   scope_.Spawn(RepeatMeasurements());
 }
 
+void SmallBufferMonitor::AddBusySession(MonitoredBuffers& session) {
+  RemoveSession(session);
+  session.progress_time_ = executor_.Now();
+  busy_sessions_.push_back(session);
+}
+
+void SmallBufferMonitor::RemoveSession(MonitoredBuffers& session) {
+  idle_bytes_ -= std::exchange(session.idle_bytes_, 0);
+  session.unlink();
+}
+
+// They are not measured again before their next request, so they keep only a part of the limit.
+void SmallBufferMonitor::RemoveIdleSessions() {
+  const MemoryQuota& quota = reservation_.quota();
+  const uint64_t max_bytes = std::min(quota.limit_bytes(), GetGrantedBytes(port_)) / 4;
+  uint64_t node_bytes = quota.used_bytes();
+  for (auto entry = busy_sessions_.begin(); entry != busy_sessions_.end();) {
+    auto& session = static_cast<ClientSession&>(*entry++);
+    if (session.batch_bytes > 0 || !session.replies.IsIdle()) continue;
+    if (node_bytes > max_bytes) session.replies.ReleaseIdleBuffers();
+    session.idle_bytes_ = session.replies.MeasureUnchargedBytes();
+    idle_bytes_ += session.idle_bytes_;
+    node_bytes += session.idle_bytes_;
+    session.MonitoredBuffers::unlink();
+  }
+}
+
 void SmallBufferMonitor::MeasureConnections() {
   const MemoryQuota& quota = reservation_.quota();
-  uint64_t size_bytes = 0;
   uint64_t busy_bytes = 0;
-  if (port_.sessions.size() >= kMinConnectionCount) {
-    const bool releases_buffers = is_exhausted_ || IsAbove(quota, 50);
-    for (const auto& [id, session] : port_.sessions) {
-      const uint64_t session_bytes = MeasureSession(*session, releases_buffers);
-      size_bytes += session_bytes;
-      if (session->batch_bytes > 0 || !session->replies.IsIdle()) busy_bytes += session_bytes;
+  const bool has_many_connections = port_.sessions.size() >= kMinConnectionCount;
+  if (has_many_connections) {
+    RemoveIdleSessions();
+    for (MonitoredBuffers& entry : busy_sessions_) {
+      busy_bytes += MeasureSession(static_cast<ClientSession&>(entry));
     }
   }
-  reservation_.Resize(size_bytes);
-  if (size_bytes > 0 && IsAbove(quota, 75)) DropStalledReaders();
-  const NodeCounters& counters = port_.context.counters;
-  const uint64_t granted_bytes = counters.granted_client_bytes;
-  const uint64_t unused_bytes = granted_bytes - std::min(granted_bytes, SumClientMemory(counters));
-  // Refusals free neither idle buffers nor a few large ones, which have limits of their own.
-  is_exhausted_ = busy_bytes > quota.limit_bytes() / 100 * kMinExhaustedPercent &&
-                  (unused_bytes == 0 || IsAbove(quota, 100));
+  reservation_.Resize(has_many_connections ? idle_bytes_ + busy_bytes : 0);
+  if (busy_bytes > 0 && IsAbove(quota, 75)) DropStalledReaders();
+  const uint64_t limit_bytes = std::min(quota.limit_bytes(), GetGrantedBytes(port_));
+  const uint64_t unused_bytes = limit_bytes - std::min(limit_bytes, quota.used_bytes());
+  // A port with few busy connections is not the cause.
+  is_exhausted_ = unused_bytes == 0 && busy_bytes > limit_bytes / 100 * kMinExhaustedPercent;
+  if (is_exhausted_) RefuseRunningBatches();
   allowance_bytes_ = static_cast<int64_t>(
       std::min(quota.limit_bytes() / kAllowanceDivisor, unused_bytes / 2 + kMinAllowanceBytes));
   measured_.NotifyAll();
 }
 
-uint64_t SmallBufferMonitor::MeasureSession(ClientSession& session, bool releases_buffers) {
-  if (releases_buffers) session.replies.ReleaseIdleBuffers();
-  OutputProgress& progress = session.output_progress;
+// Thousands of them may wait for a disk read or a lock, and each would add a reply.
+void SmallBufferMonitor::RefuseRunningBatches() {
+  for (MonitoredBuffers& entry : busy_sessions_) {
+    auto& session = static_cast<ClientSession&>(entry);
+    if (session.batch_bytes > 0 && session.blocked == nullptr) session.shedder.RefuseBatch();
+  }
+}
+
+uint64_t SmallBufferMonitor::MeasureSession(ClientSession& session) {
+  if (is_exhausted_) session.replies.ReleaseIdleBuffers();
   const uint64_t accepted_bytes = session.replies.CountAcceptedBytes();
-  if (std::exchange(progress.accepted_bytes, accepted_bytes) != accepted_bytes ||
-      session.socket.queued_output_bytes() == 0 || progress.time == MonotonicTime()) {
-    progress.time = executor_.Now();
+  if (std::exchange(session.accepted_bytes_, accepted_bytes) != accepted_bytes ||
+      session.socket.queued_output_bytes() == 0) {
+    session.progress_time_ = executor_.Now();
   }
   // Blocked clients must not cause the refusal of the write that they wait for.
   const size_t batch_bytes = session.blocked == nullptr ? session.batch_bytes : 0;
@@ -78,11 +112,12 @@ void SmallBufferMonitor::DropStalledReaders() {
   const uint64_t excess_bytes =
       quota.used_bytes() - std::min(quota.used_bytes(), quota.limit_bytes() / 4 * 3);
   uint64_t freed_bytes = 0;
-  for (const auto& [id, session] : port_.sessions) {
+  for (MonitoredBuffers& entry : busy_sessions_) {
+    auto& session = static_cast<ClientSession&>(entry);
     if (freed_bytes >= excess_bytes) break;
-    if (now - session->output_progress.time < kMinStallDuration) continue;
-    freed_bytes += session->replies.MeasureUnchargedBytes();
-    session->dropped.NotifyAll();
+    if (now - session.progress_time_ < kMinStallDuration) continue;
+    freed_bytes += session.replies.MeasureUnchargedBytes();
+    session.dropped.NotifyAll();
     ++port_.dropped_connection_count;
   }
   if (freed_bytes == 0 || now < next_log_time_) return;

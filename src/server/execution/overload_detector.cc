@@ -17,6 +17,10 @@ constexpr Duration kMaxSampleGap = 1s;
 constexpr Duration kOverloadLifetime = 1s;
 // The clients' retries hide an overload that is this short.
 constexpr Duration kMaxRetriedDuration = 1s;
+// Each turn of a connection costs a receive and a send, which should take a fiftieth of the loop.
+constexpr Duration kDelayPerPausedConnection = 500us;
+// The rate of a stalled queue approaches 0.
+constexpr Duration kMaxDrainTime = 1h;
 // The throttle of a cloud disk releases requests in bursts that are up to this far apart.
 constexpr Duration kRateSampleInterval = 100ms;
 
@@ -38,20 +42,22 @@ bool StandingDelayMonitor::IsHigh(MonotonicTime now) const {
 }
 
 Duration DrainTimeEstimator::EstimateDrainTime(MonotonicTime now, uint64_t started_count,
-                                               uint64_t finished_count) {
+                                               uint64_t finished_count, bool is_overloaded) {
   if (const Duration elapsed = now - sample_time_; elapsed >= kRateSampleInterval) {
-    const bool has_progress = elapsed <= kMaxSampleGap && finished_count > sampled_count_;
+    const bool has_rate =
+        elapsed <= kMaxSampleGap && (finished_count > sampled_count_ || is_overloaded);
     const double rate =
         static_cast<double>(finished_count - sampled_count_) / ToFractionalSeconds(elapsed);
     const double previous_rate = finished_per_second_ > 0 ? finished_per_second_ : rate;
-    finished_per_second_ = has_progress ? (previous_rate + rate) / 2 : 0;
+    finished_per_second_ = has_rate ? (previous_rate + rate) / 2 : 0;
     sample_time_ = now;
     sampled_count_ = finished_count;
   }
   if (finished_per_second_ == 0 || started_count <= finished_count) return {};
   const std::chrono::duration<double> drain_time(
       static_cast<double>(started_count - finished_count) / finished_per_second_);
-  return std::chrono::duration_cast<Duration>(drain_time);
+  return std::chrono::duration_cast<Duration>(
+      std::min<std::chrono::duration<double>>(drain_time, kMaxDrainTime));
 }
 
 void OverloadDetector::RecordBacklog(MonotonicTime now, uint64_t client_id) {
@@ -63,8 +69,11 @@ void OverloadDetector::RecordBacklog(MonotonicTime now, uint64_t client_id) {
   *backlog = {client_id, now + kOverloadLifetime};
 }
 
-Duration OverloadDetector::GetBacklogLimit(MonotonicTime now) const {
-  return monitors_[kInput].IsHigh(now) ? kMaxInputDelay : kMaxQueueingDelay;
+Duration OverloadDetector::GetBacklogLimit(MonotonicTime now,
+                                           size_t paused_connection_count) const {
+  if (monitors_[kInput].IsHigh(now)) return kMaxInputDelay;
+  return std::clamp(static_cast<int64_t>(paused_connection_count) * kDelayPerPausedConnection,
+                    kMaxQueueingDelay, kMaxInputDelay);
 }
 
 bool OverloadDetector::IsOverloadLasting(MonotonicTime now) const {

@@ -45,8 +45,10 @@ class StandingDelayMonitor {
 // Predicts the wait in a queue that requests cannot leave again, such as the disk's.
 class DrainTimeEstimator {
  public:
-  // The counts are cumulative, in any unit. Returns 0 while the queue makes no progress.
-  Duration EstimateDrainTime(MonotonicTime now, uint64_t started_count, uint64_t finished_count);
+  // The counts are cumulative, in any unit. A stall starts no overload, so the result is 0 while
+  // the queue makes no progress, unless the port `is_overloaded` already.
+  Duration EstimateDrainTime(MonotonicTime now, uint64_t started_count, uint64_t finished_count,
+                             bool is_overloaded);
 
  private:
   MonotonicTime sample_time_;
@@ -57,10 +59,10 @@ class DrainTimeEstimator {
 class OverloadDetector {
  public:
   // The queues that the connections share.
-  enum Queue : uint8_t { kInput, kDiskReads, kWriteThrottle };
+  enum Queue : uint8_t { kInput, kPausedInput, kDiskReads, kWriteThrottle };
 
   void AddSample(MonotonicTime now, Queue queue, Duration delay) {
-    if (monitors_[queue].AddSample(now, delay) && (queue != kInput || delay >= kMaxInputDelay))
+    if (monitors_[queue].AddSample(now, delay) && (queue > kPausedInput || delay >= kMaxInputDelay))
         [[unlikely]] {
       ProlongOverload(now);
     }
@@ -77,7 +79,7 @@ class OverloadDetector {
   }
   bool IsOverloaded(MonotonicTime now) const { return now < end_time_; }
   // The limit for the age of a multiplexer's requests, which share the input queue.
-  Duration GetBacklogLimit(MonotonicTime now) const;
+  Duration GetBacklogLimit(MonotonicTime now, size_t paused_connection_count) const;
   // True if retries would only multiply the load.
   bool IsOverloadLasting(MonotonicTime now) const;
 
@@ -89,7 +91,7 @@ class OverloadDetector {
 
   void ProlongOverload(MonotonicTime now);
 
-  std::array<StandingDelayMonitor, 3> monitors_;
+  std::array<StandingDelayMonitor, 4> monitors_;
   std::array<Backlog, 2> tolerated_backlogs_;
   MonotonicTime start_time_;
   MonotonicTime end_time_;

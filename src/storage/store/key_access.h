@@ -34,6 +34,8 @@ class KeyAccess {
                               uint64_t tag) = 0;
   // `listener` is not called afterwards. Required before one with unfinished loads is destroyed.
   virtual void CancelValueLoads(const ValueLoadListener& listener) = 0;
+  // Whether the key has a value of any size that is not cached.
+  virtual bool IsColdValue(SlotId slot, const KeyDigest& digest) const = 0;
   // Whether the key is a collection whose members probably have to be read from disk.
   virtual bool IsColdCollection(SlotId slot, const KeyDigest& digest) const = 0;
   // PrefetchKeys for members of one key, if that is a collection in the range index.

@@ -84,6 +84,7 @@ class StoreImpl final : public Store, private RetainedLog {
   void PrefetchKeys(std::span<const KeyLookup> lookups) const override;
   bool StartValueLoad(const KeyLookup& lookup, ValueLoadListener& listener, uint64_t tag) override;
   void CancelValueLoads(const ValueLoadListener& listener) override;
+  bool IsColdValue(SlotId slot, const KeyDigest& digest) const override;
   bool IsColdCollection(SlotId slot, const KeyDigest& digest) const override;
   void PrefetchMembers(SlotId slot, const KeyDigest& digest,
                        std::span<const MemberLookup> lookups) override;

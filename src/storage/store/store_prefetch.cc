@@ -16,6 +16,10 @@ void StoreImpl::CancelValueLoads(const ValueLoadListener& listener) {
   if (core_.keys) core_.keys->value_loader().CancelLoads(listener);
 }
 
+bool StoreImpl::IsColdValue(SlotId slot, const KeyDigest& digest) const {
+  return core_.IsReadable() && core_.keys->GetUncachedSize(slot, digest) > 0;
+}
+
 bool StoreImpl::IsColdCollection(SlotId slot, const KeyDigest& digest) const {
   return core_.IsReadable() && core_.ranges->IsMostlyUncached() &&
          core_.keys->Find(slot, digest).value_or(KeyInfo{}).collection != CollectionId{};

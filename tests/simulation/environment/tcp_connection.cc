@@ -21,6 +21,7 @@ class SimulatedSocket final : public Socket {
   }
 
   Task<Status> Receive() override {
+    is_paused_ = false;
     while (true) {
       const ReceiveOutcome outcome = TakeArrivedBytes();
       if (outcome == ReceiveOutcome::kReceived) co_return Status();
@@ -33,12 +34,14 @@ class SimulatedSocket final : public Socket {
   }
 
   ReceiveOutcome TryReceive(InputListener& listener) override {
-    const ReceiveOutcome outcome = TakeArrivedBytes();
+    const ReceiveOutcome outcome =
+        is_paused_ && !connection_->arrived_.empty() ? ReceiveOutcome::kPaused : TakeArrivedBytes();
     connection_->listener_ = outcome == ReceiveOutcome::kPending ? &listener : nullptr;
     return outcome;
   }
 
   void CancelReceive() override { connection_->listener_ = nullptr; }
+  void SetInputPaused(bool is_paused) override { is_paused_ = is_paused; }
 
   std::string_view input() const override {
     return std::string_view(input_).substr(consumed_size_);
@@ -117,6 +120,7 @@ class SimulatedSocket final : public Socket {
   std::shared_ptr<TcpConnection> connection_;
   std::string input_;
   size_t consumed_size_ = 0;
+  bool is_paused_ = false;
 };
 
 TcpConnection::TcpConnection(TcpStack& local, TcpStack& remote, uint16_t remote_port)

@@ -58,6 +58,12 @@ TEST_F(CachePoolTest, CachesAbsorbUncountedMemoryAtOnceAndRecoverSlowly) {
   EXPECT_NEAR(RunFor(5min, 50 * kMiB), idle_target_bytes, kMiB);
 }
 
+TEST_F(CachePoolTest, ClientsThatFitInFreeHeapMemoryEvictNothing) {
+  const uint64_t resident_bytes = RunFor(1s, 100 * kMiB);
+  pool.Update(kInterval, usage, /*client_bytes=*/30 * kMiB, resident_bytes);
+  EXPECT_EQ(pool.size_bytes(), usage.cache_bytes);
+}
+
 TEST_F(CachePoolTest, CheckpointsEvictNothingAndStayWithinTheTarget) {
   RunFor(1s, 50 * kMiB);
   const uint64_t cache_bytes = usage.cache_bytes;

@@ -43,9 +43,19 @@ TEST(OverloadDetectorTest, OverloadTakesThreeBackloggedConnectionsAndEndsAfterAS
 
 TEST(DrainTimeEstimatorTest, DividesTheQueueByItsRateAndIgnoresAStall) {
   DrainTimeEstimator estimator;
-  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime, 500, 0), 0s);
-  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 125ms, 625, 125), 500ms);
-  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 250ms, 5000, 125), 0s);
+  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime, 500, 0, /*is_overloaded=*/false), 0s);
+  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 125ms, 625, 125, /*is_overloaded=*/false),
+            500ms);
+  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 250ms, 5000, 125, /*is_overloaded=*/false),
+            0s);
+}
+
+TEST(DrainTimeEstimatorTest, StallRaisesTheEstimateOfAnOverloadedQueue) {
+  DrainTimeEstimator estimator;
+  estimator.EstimateDrainTime(kStartTime, 500, 0, /*is_overloaded=*/true);
+  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 125ms, 625, 125, /*is_overloaded=*/true),
+            500ms);
+  EXPECT_EQ(estimator.EstimateDrainTime(kStartTime + 250ms, 625, 125, /*is_overloaded=*/true), 1s);
 }
 
 }  // namespace

@@ -167,6 +167,72 @@ TEST_F(OverloadTest, SerialClientsKeepTheirGoodput) { ExpectLevelGoodput(2400, 1
 TEST_F(OverloadTest, PipeliningClientsKeepTheirGoodput) { ExpectLevelGoodput(1000, 4, false); }
 TEST_F(OverloadTest, MultiplexingClientsKeepTheirGoodput) { ExpectLevelGoodput(8, 1, true); }
 
+TEST_F(OverloadTest, OverloadedDiskRefusesOnlyTheRequestsThatWouldReadIt) {
+  WriteColdValues();
+  ConnectClients(2400);
+  TestClient client = Connect(GetPrimary());
+  RunLoad(2s, 24, 1, /*is_multiplexing=*/false);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_GT(RunLoad(400ms, 24, 1, /*is_multiplexing=*/false).refusal_count, 0);
+    ASSERT_EQ(client.Call("SET b cached"), "OK");
+    ASSERT_EQ(client.Call("GET b"), "cached");
+  }
+}
+
+// Their first requests wait for a key, so that the port has started as many as it may.
+TEST_F(OverloadTest, PausedConnectionsKeepTheOrderOfTheirRequests) {
+  constexpr int kRequestCount = 40;
+  ConnectClients(250);
+  TestClient late_client = Connect(GetPrimary());
+  ASSERT_EQ(late_client.Call("PING"), "PONG");
+  const RequestScheduler& scheduler = GetNewestSession(GetPrimary()).port.scheduler;
+  HoldKey();
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].Send("DEL b");
+    for (int count = 0; count < kRequestCount; ++count) {
+      clients_[index].Send(fmt::format("INCR {{c}}{}", index));
+    }
+    simulation_.RunFor(100us);
+  }
+  EXPECT_GT(scheduler.CountPausedPipelines(), 100);
+  // The requests that wait for the key delay the others only briefly.
+  const MonotonicTime start_time = machine_.Now();
+  EXPECT_EQ(late_client.Call("INCR c"), "1");
+  EXPECT_LT(machine_.Now() - start_time, kMaxInputDelay);
+  ReleaseKey();
+  simulation_.RunFor(2s);
+  for (PollingClient& client : clients_) {
+    ASSERT_EQ(client.TakeAnswer().value().reply, "0");
+    for (int count = 1; count <= kRequestCount; ++count) {
+      ASSERT_EQ(client.TakeAnswer().value().reply, std::to_string(count));
+    }
+  }
+  EXPECT_FALSE(scheduler.IsCongested());
+}
+
+// Bug 173. Each of these reads has been admitted before the first one adds its reply.
+TEST_F(OverloadTest, RunningReadsAreRefusedOnceSmallBuffersAreFull) {
+  simulation_.network().options().socket_buffer_bytes = 16 * kKiB;
+  TestClient writer = Connect(GetPrimary());
+  ASSERT_EQ(writer.Call("SET b " + std::string(60'000, 'v')), "OK");
+  const MemoryQuota& quota =
+      GetNewestSession(GetPrimary()).port.context.counters.small_buffer_memory;
+  ConnectClients(1000);
+  writer.Send("EVAL repeat\tuntil\tfalse 1 b");
+  simulation_.RunFor(10ms);
+  for (PollingClient& client : clients_) client.Send("GET b");
+  simulation_.RunFor(100ms);
+  TestClient administrator = Connect(GetPrimary());
+  administrator.Send("SCRIPT KILL");
+  uint64_t peak_bytes = 0;
+  for (int step = 0; step < 100; ++step) {
+    simulation_.RunFor(1ms);
+    peak_bytes = std::max(peak_bytes, quota.used_bytes());
+  }
+  EXPECT_GT(peak_bytes, kMiB);
+  EXPECT_LT(peak_bytes, quota.limit_bytes() * 3 / 2);
+}
+
 TEST_F(OverloadTest, LongPipelinesAreNotRefused) {
   WriteColdValues();
   ConnectClients(6);

@@ -153,6 +153,61 @@ TEST(UringRuntimeTest, PauseBeforeAReadIsNoSilenceOfTheSender) {
   EXPECT_TRUE(runtime->RunTask(exchange_input()));
 }
 
+TEST(UringRuntimeTest, PausedSocketReturnsAllItsInputAfterThePauseAndNoticesItsEnd) {
+  struct CountingListener final : InputListener {
+    void HandleReadableSocket() override { ++call_count; }
+    int call_count = 0;
+  } input_listener;
+  const auto runtime = UringRuntime::Create().value();
+  const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+  auto sender =
+      runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+  const auto receiver = runtime->RunTask(listener->Accept()).value();
+  receiver->DeferInputToTick();
+  const auto run_for = [&](Duration duration) {
+    runtime->RunTask([&]() -> Task<> { co_await runtime->Sleep(duration); }());
+  };
+  for (int round = 1; round <= 2; ++round) {
+    receiver->SetInputPaused(true);
+    ASSERT_EQ(receiver->TryReceive(input_listener), ReceiveOutcome::kPending);
+    for (const char* bytes : {"a", "b", "c", "d"}) {
+      sender->Send(bytes);
+      ASSERT_TRUE(runtime->RunTask(sender->WaitForOutput(0)));
+      run_for(40ms);
+    }
+    EXPECT_EQ(input_listener.call_count, round);
+    EXPECT_EQ(receiver->TryReceive(input_listener), ReceiveOutcome::kPaused);
+    const MonotonicTime pause_end_time = runtime->ReadPreciseTime();
+    receiver->SetInputPaused(false);
+    run_for(1us);
+    ASSERT_EQ(receiver->TryReceive(input_listener), ReceiveOutcome::kReceived);
+    EXPECT_EQ(receiver->input(), "abcd");
+    receiver->Consume(4);
+    const InputTimes& times = receiver->FindInputTimer()->published();
+    EXPECT_GE(times.read_time, pause_end_time);
+    EXPECT_GT(times.last_arrival_time, times.first_arrival_time + 50ms);
+  }
+  receiver->SetInputPaused(true);
+  sender->Send("last");
+  ASSERT_TRUE(runtime->RunTask(sender->WaitForOutput(0)));
+  sender.reset();
+  runtime->RunTask(receiver->WaitForPeerClose());
+  ASSERT_TRUE(runtime->RunTask(receiver->Receive()));
+  EXPECT_EQ(receiver->input(), "last");
+}
+
+// The age of such a part was once the machine's uptime, which made its requests look late.
+TEST(InputTimerTest, LaterPartOfAReadKeepsItsArrivalTime) {
+  const MonotonicTime arrival_time(1h);
+  InputTimer timer;
+  timer.RecordArrival(arrival_time, arrival_time - 1ms);
+  timer.RecordRead(arrival_time + 1ms);
+  timer.PublishInput();
+  timer.PublishInput();
+  EXPECT_EQ(timer.published().first_arrival_time, arrival_time);
+  EXPECT_EQ(timer.published().silence, 0s);
+}
+
 TEST(UringRuntimeTest, MessagesThatArrivedDuringPausePrecedeTheirTimeouts) {
   constexpr size_t kConnectionCount = 300;
   const auto receiver = UringRuntime::Create().value();

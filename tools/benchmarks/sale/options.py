@@ -10,6 +10,7 @@ class SaleOptions(Options):
     clients: list[str]
     factors: list[float]
     bottleneck: str
+    tls: bool
     seconds: int
 
 

@@ -1,10 +1,13 @@
 """Offers one shard several times its capacity, from clients that time out and reconnect."""
 
 import argparse
+import os
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 from benchmarks.options import compute_memory_limit
 from benchmarks.results import (
@@ -20,6 +23,7 @@ from benchmarks.results import (
 from benchmarks.sale.limits import NodeLimits, limit_node
 from benchmarks.sale.options import SaleOptions
 from harness import JsonObject, LocalCluster
+from harness.credentials import Credentials
 
 MIN_GOODPUT_FRACTION = 0.9
 # The factor of the normal load. A sale of seven times that load is 3.5 times the capacity.
@@ -32,7 +36,11 @@ _WARMUP_SECONDS = 15
 _LATENCY_GATE_MS = 10
 _NORMAL_LATENCY_RATIO = 2
 
-BOTTLENECKS = {"disk": NodeLimits(read_iops=500), "cpu": NodeLimits(cores=0.25)}
+BOTTLENECKS = {
+    "disk": NodeLimits(read_iops=500),
+    "core": NodeLimits(cores=1),
+    "cpu": NodeLimits(cores=0.25),
+}
 
 
 @dataclass(frozen=True)
@@ -64,6 +72,7 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     add_flag("--clients", nargs="+", choices=CLIENT_KINDS, default=list(CLIENT_KINDS), help="kinds")
     add_flag("--factors", nargs="+", type=float, default=[2, 3.5], help="multiples of the capacity")
     add_flag("--bottleneck", choices=BOTTLENECKS, default="disk", help="what limits the nodes")
+    add_flag("--tls", action="store_true", help="surge and failover: the clients use TLS")
 
 
 def compute_goodput(windows: Sequence[JsonObject]) -> float:
@@ -163,9 +172,16 @@ class SaleShard:
 @contextmanager
 def start_shard(options: SaleOptions) -> Iterator[SaleShard]:
     node_flags = [f"--memory={compute_memory_limit(options, shard_count=1)}"]
-    cluster = LocalCluster(options.build, 3, 1, node_flags, parent_directory=options.data_dir)
-    with ExitStack() as cleanup, cluster:
-        yield SaleShard(options, cluster, cleanup)
+    with ExitStack() as cleanup:
+        if options.tls:
+            credentials = Credentials(Path(cleanup.enter_context(tempfile.TemporaryDirectory())))
+            settings = credentials.get_tls_settings() | {"tls-ports": "client"}
+            node_flags += [f"--{name}={value}" for name, value in settings.items()]
+            os.environ["PINKV_TLS_CA_FILE"] = str(credentials.ca_file)
+            cleanup.callback(os.environ.pop, "PINKV_TLS_CA_FILE")
+        cluster = LocalCluster(options.build, 3, 1, node_flags, parent_directory=options.data_dir)
+        with cluster:
+            yield SaleShard(options, cluster, cleanup)
 
 
 def _evaluate_recovery_gate(name: str, report: JsonObject) -> Gate:
