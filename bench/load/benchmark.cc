@@ -79,6 +79,8 @@ class Benchmark {
   }
 
   Task<Status> WaitForTopology(SlotSet slots) {
+    // The loop's time is still that from before the workload was built, which takes seconds.
+    CO_RETURN_IF_ERROR(co_await WaitForNextPoll());
     const MonotonicTime deadline = control_.Now() + options_.request_timeout;
     while (true) {
       Status status = monitor_.CheckSlotsAreAssigned(slots);
