@@ -132,3 +132,9 @@ nothing.
 
 The excess has to last five samples, because the other nodes publish a common increase a second or two
 later. A cluster on one host has nobody to compare with, and never raises the condition.
+
+**The third version oscillated.** On six throttled VMs, one lost 1.4 cores. Its primary left, the other
+five reached their IOPS cap, a primary returned, their flags cleared, and it left again: five moves in
+130 s, each to a cold cache. The thresholds of a tenth and a quarter are no hysteresis, because the move
+itself takes the share from one side to the other. A node now counts against an evacuation for 30
+minutes after its last overload. Never evacuating again would keep a bulk load's overload for good.

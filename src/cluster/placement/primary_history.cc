@@ -21,7 +21,13 @@ void PrimaryHistory::Observe(const ClusterView& view, MonotonicTime now) {
   for (const auto& [name, node] : view.nodes) {
     Record(roles_, name, std::move(roles[name]));
     Record(flags_, name, node.record.is_overloaded);
+    if (node.record.is_overloaded) ever_overloaded_nodes_.insert(name);
   }
+}
+
+bool PrimaryHistory::WasOverloadedWithin(const std::string& node, Duration duration) const {
+  return ever_overloaded_nodes_.contains(node) &&
+         (flags_.at(node).value || GetOverloadFlagAge(node) < duration);
 }
 
 }  // namespace pinkv

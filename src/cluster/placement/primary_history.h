@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,6 +23,8 @@ class PrimaryHistory {
   // Of the set of the node's voters, and of which of them are primaries.
   Duration GetRolesAge(const std::string& node) const { return GetAge(roles_, node); }
   Duration GetOverloadFlagAge(const std::string& node) const { return GetAge(flags_, node); }
+  // Whether a view of the last `duration` had the node's flag set.
+  bool WasOverloadedWithin(const std::string& node, Duration duration) const;
 
  private:
   template <typename Value>
@@ -49,6 +52,7 @@ class PrimaryHistory {
   std::map<ShardId, Observation<uint64_t>> loads_;
   std::map<std::string, Observation<Roles>> roles_;
   std::map<std::string, Observation<bool>> flags_;
+  std::set<std::string> ever_overloaded_nodes_;
 };
 
 }  // namespace pinkv

@@ -36,14 +36,19 @@ constexpr int64_t kComparableLoadPercent = 80;
 // at most the first percentage of the other nodes is overloaded, and may return above the second.
 constexpr size_t kMaxEvacuationOverloadPercent = 10;
 constexpr size_t kMinReturnOverloadPercent = 25;
+// Their return ends the overload, so an overload prevents their leaving for this long afterwards.
+constexpr Duration kEvacuationDelay = 30min;
 
-size_t ComputeOverloadPercent(const ClusterView& view) {
+// With `history`, it includes the nodes that were overloaded within kEvacuationDelay.
+size_t ComputeOverloadPercent(const ClusterView& view, const PrimaryHistory* history) {
   size_t node_count = 0;
   size_t overloaded_count = 0;
   for (const auto& [name, node] : view.nodes) {
     if (node.record.is_cpu_starved || node.record.is_retired || node.record.is_down) continue;
     ++node_count;
-    overloaded_count += size_t{node.record.is_overloaded};
+    overloaded_count +=
+        size_t{node.record.is_overloaded ||
+               (history != nullptr && history->WasOverloadedWithin(name, kEvacuationDelay))};
   }
   return node_count == 0 ? 100 : 100 * overloaded_count / node_count;
 }
@@ -57,7 +62,8 @@ class PrimarySpreader {
         view_(inputs.view),
         history_(inputs.history),
         graph_(view_),
-        overload_percent_(ComputeOverloadPercent(view_)),
+        overload_percent_(ComputeOverloadPercent(view_, /*history=*/nullptr)),
+        recent_overload_percent_(ComputeOverloadPercent(view_, history_)),
         is_moving_(graph_.shards().size()),
         is_busy_(graph_.nodes().size()) {}
 
@@ -139,7 +145,7 @@ class PrimarySpreader {
   // A target may get about as much load as many healthy nodes already carry.
   std::vector<Move> FindMovesOffStarvedNode(size_t source) const {
     if (history_ == nullptr || !graph_.nodes()[source].record->is_cpu_starved ||
-        overload_percent_ > kMaxEvacuationOverloadPercent) {
+        recent_overload_percent_ > kMaxEvacuationOverloadPercent) {
       return {};
     }
     std::vector<int64_t> loads;
@@ -240,6 +246,7 @@ class PrimarySpreader {
   const PrimaryHistory* history_;  // May be null.
   PrimaryLoadGraph graph_;
   size_t overload_percent_;
+  size_t recent_overload_percent_;
   std::vector<bool> is_moving_;  // By shard index.
   std::vector<bool> is_busy_;    // By node index.
 };

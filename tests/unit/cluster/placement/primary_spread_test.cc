@@ -165,6 +165,17 @@ TEST_F(PrimarySpreadTest, StarvedNodeIsUsedWhileManyOthersAreOverloaded) {
   EXPECT_THAT(MovePrimaries(), ElementsAre("0>a"));
 }
 
+TEST_F(PrimarySpreadTest, StarvedNodeKeepsItsPrimaryLongAfterTheOthersWereOverloaded) {
+  CreateShards({"abc", "bac", "cab", "cab", "dab", "dab", "eab", "fab"});
+  GetNode("a").is_cpu_starved = GetNode("c").is_overloaded = true;
+  AdvanceTime(1min);
+  GetNode("c").is_overloaded = false;
+  AdvanceTime(25min);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  AdvanceTime(10min);
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
+}
+
 TEST_F(PrimarySpreadTest, NoiseInTheLoadsMovesNothing) {
   CreateShards({"abc", "edf", "cae", "bdf", "fab", "dce", "afe", "bdc"});
   std::mt19937 random(1);
