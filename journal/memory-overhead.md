@@ -69,3 +69,35 @@ On an idle VM, in a sync, three alternating runs of [the main job](moving-shard.
 **Both aims are missed.** What remains is spread out: a second heap profile showed no single item
 above the 14 MB of the log tail and its pages, and spikes of about 15 MB. Misses fall only with the
 logarithm of the size, so by our estimate 0.22 reads would need about 100 MB.
+
+## Nodes with several loops
+
+A [fleet](release-at-scale.md) node has two loops and 1 GB, and its tail latency depends on its cache.
+Its caches had 280 to 310 MB, and 200 to 290 after a backup. A node that had given up all its copies
+still held 215 MB. Its memory map showed twelve arenas with 8 to 60 MB each. `malloc_trim` releases the
+free top of the main arena only, and glibc raises the threshold at which `free` does so for the others
+to twice the largest block that it has unmapped.
+
+Each node of one cluster on 4-core VMs got other settings, at 8,300 writes/s per shard. The overhead is
+the resident size without indexes and caches, in seven samples over 90 to 150 s with a migration. The
+last five rows are from a second run, after a restart and without the throttle.
+
+| Arenas; `mmap` threshold; trim threshold | Overhead, MB | Page faults/s |
+| --- | --- | --- |
+| glibc's defaults | 215 to 265 | |
+| 2; default; default | 133 to 163 | |
+| 1; default; default | 89 to 136 | |
+| Default; 1 MiB; 1 MiB | 96 to 121 | |
+| 2; 2 MiB; 4 MiB | 70 to 119 | |
+| 1; 128 KiB; 1 MiB | 40 to 55 | |
+| The same, two nodes | 64 to 85 | 1,000; 4,500 |
+| 2; 128 KiB; 1 MiB | 75 to 103 | 3,100 |
+| **1; 256 KiB; 2 MiB** | 35 to 87 | 3,300 |
+| 1; 512 KiB; 2 MiB | 75 to 88 | 3,400 |
+| 1; 1.5 MiB; 4 MiB | 75 to 99 | 300 |
+
+The chosen row gave a node with two primaries 440 to 460 MB of cache, against 230 to 270 with the
+defaults. The nodes' CPU times differed by their VMs more than by their settings; 3,300 faults are
+about 1% of a node's time (reasoned). A request or reply of 256 KiB or more now costs page faults too, so
+only nodes below 4 GiB get the settings, with an arena for four loops. Contention between more than two
+loops was not measured.

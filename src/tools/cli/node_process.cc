@@ -179,17 +179,34 @@ Result<NodeOptions> ResolveBindAddresses(NodeOptions options) {
   return options;
 }
 
+// Each worker's own arena would keep the free pages of its largest job, which malloc_trim does not
+// release, and they would displace the caches. See journal/memory-overhead.md.
+void ConfigureHeap(uint64_t memory_bytes, size_t thread_count) {
+  // From this size on, the defaults waste at most a twentieth of it.
+  constexpr uint64_t kLargeMemoryBytes = 4 * kGiB;
+  constexpr size_t kThreadsPerArena = 4;
+  constexpr int kMinMappedBlockBytes = 256 * kKiB;
+  constexpr int kTrimThresholdBytes = 2 * kMiB;
+  if (memory_bytes < kLowMemoryThresholdBytes) {
+    EnableLowMemoryMode();
+  } else if (thread_count == 1) {
+    mallopt(M_ARENA_MAX, 1);
+  } else if (memory_bytes < kLargeMemoryBytes) {
+    mallopt(M_ARENA_MAX,
+            static_cast<int>((thread_count + kThreadsPerArena - 1) / kThreadsPerArena));
+    mallopt(M_MMAP_THRESHOLD, kMinMappedBlockBytes);
+    mallopt(M_TRIM_THRESHOLD, kTrimThresholdBytes);
+  }
+}
+
 // Throws std::system_error if a thread cannot start.
 Status StartAndRunNode(const NodeFlags& flags) {
   SettingFiles files;
   ASSIGN_OR_RETURN(NodeConfiguration configuration, LoadNodeConfiguration(flags, files));
   ApplyLogLevel(configuration);
-  if (configuration.node.memory_bytes < kLowMemoryThresholdBytes) EnableLowMemoryMode();
   const size_t thread_count =
       configuration.thread_count > 0 ? configuration.thread_count : CountAvailableCores();
-  // Each worker's own arena would keep the free pages of its largest job, and a single loop has no
-  // other loop to contend with. See journal/memory-overhead.md.
-  if (thread_count == 1) mallopt(M_ARENA_MAX, 1);
+  ConfigureHeap(configuration.node.memory_bytes, thread_count);
   ASSIGN_OR_RETURN(NodeOptions options, ResolveBindAddresses(configuration.node));
   const sigset_t stop_signals = BlockSignals({SIGTERM, SIGINT, SIGQUIT});
   // A write to a closed log pipe, or beyond RLIMIT_FSIZE, fails instead of ending the process.
