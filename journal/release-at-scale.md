@@ -14,3 +14,6 @@ with compilers, so it shows no latency. The [earlier runs](where-the-time-goes.m
 4. On 9 servers that grow to 12, the least that adds a third to each zone: how many bytes does a
    resize move, and at what share of the new nodes' links?
 5. Does a recorded history pass the checker when machines really lose power and are partitioned?
+6. On one idle 32-core VM: do 180 nodes pass a lost zone, an etcd outage, moves and a resize? Three
+   attempts beside compilers got about five cores, of which the idle nodes need four. And is a hot
+   shard of 1 GB within the gates without a network?

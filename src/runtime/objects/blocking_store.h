@@ -1,6 +1,7 @@
 // The methods of ObjectStore as blocking calls, which any threads may make concurrently.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -8,8 +9,15 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace pinkv {
+
+// The most that a store sends between two calls of a SendGate.
+inline constexpr uint64_t kSendStepBytes = 256 * kKiB;
+
+// Blocks until the caller, which has sent `sent_bytes` of its content, may continue.
+using SendGate = std::function<void(uint64_t sent_bytes)>;
 
 // After a stop request a call may return early, with any error.
 class BlockingStore {
@@ -17,7 +25,7 @@ class BlockingStore {
   virtual ~BlockingStore() = default;
 
   virtual Status CreateObject(const std::string& name, std::string_view content,
-                              const std::stop_token& stop) const = 0;
+                              const SendGate& gate, const std::stop_token& stop) const = 0;
   virtual Result<std::string> ReadObject(const std::string& name, uint64_t max_bytes,
                                          const std::stop_token& stop) const = 0;
   virtual Result<std::vector<std::string>> ListChildren(const std::string& directory,

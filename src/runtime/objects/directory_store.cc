@@ -60,7 +60,7 @@ class DirectoryStore final : public BlockingStore {
  public:
   explicit DirectoryStore(fs::path root) : root_(std::move(root)) {}
 
-  Status CreateObject(const std::string& name, std::string_view content,
+  Status CreateObject(const std::string& name, std::string_view content, const SendGate& /*gate*/,
                       const std::stop_token& /*stop*/) const override {
     const fs::path path = root_ / name;
     RETURN_IF_ERROR(CreateDirectories(root_ / kTemporaryDirectory));

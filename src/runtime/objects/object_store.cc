@@ -3,10 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <stop_token>
 
+#include "runtime/async/combinators.h"
 #include "runtime/async/job_queue.h"
 #include "runtime/async/synchronization.h"
 #include "runtime/objects/blocking_store.h"
@@ -16,6 +19,8 @@ namespace {
 
 // Above what the callers keep in flight, so that a log upload never queues behind bulk data.
 constexpr size_t kMaxThreadCount = 256;
+// Neither end may take a paced request for a stalled one.
+constexpr Duration kMaxSendStepDelay = 2s;
 constexpr size_t kMinKeyBytes = 32;
 constexpr size_t kMaxKeyBytes = 4 * kKiB;
 
@@ -62,15 +67,56 @@ Task<T> RunOnThread(Runtime& runtime, std::function<T(const std::stop_token&)> f
   co_return std::move(*call->result);
 }
 
+// The bytes that an event loop allows the thread of one request to send.
+class SendCredit {
+ public:
+  void SetGrantedBytes(uint64_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    granted_bytes_ = byte_count;
+    changed_.notify_all();
+  }
+  void WaitUntilGranted(uint64_t byte_count, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, stop, [&] { return granted_bytes_ >= byte_count; });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  uint64_t granted_bytes_ = 0;
+};
+
+Task<> GrantCredit(Runtime& runtime, SendCredit& credit, uint64_t total_bytes, SendPacer pacer) {
+  const auto acquire = [&](uint64_t byte_count) -> Task<Status> {
+    co_await pacer(byte_count);
+    co_return {};
+  };
+  for (uint64_t granted_bytes = 0; pacer && granted_bytes < total_bytes;) {
+    const uint64_t step_bytes = std::min(kSendStepBytes, total_bytes - granted_bytes);
+    std::ignore = co_await WithTimeout(runtime, kMaxSendStepDelay, acquire(step_bytes));
+    credit.SetGrantedBytes(granted_bytes += step_bytes);
+  }
+  // A request that libcurl repeats is not paced.
+  credit.SetGrantedBytes(UINT64_MAX);
+}
+
 class ThreadedStore final : public ObjectStore {
  public:
   ThreadedStore(Runtime& runtime, std::shared_ptr<const BlockingStore> store)
       : runtime_(runtime), store_(std::move(store)) {}
 
-  Task<Status> CreateObject(std::string name, std::shared_ptr<const std::string> content) override {
-    return RunOnThread<Status>(runtime_, [store = store_, name, content](const auto& stop) {
-      return store->CreateObject(name, *content, stop);
-    });
+  Task<Status> CreateObject(std::string name, std::shared_ptr<const std::string> content,
+                            SendPacer pacer) override {
+    const auto credit = std::make_shared<SendCredit>();
+    TaskScope scope(runtime_);
+    scope.Spawn(GrantCredit(runtime_, *credit, content->size(), std::move(pacer)));
+    co_return co_await RunOnThread<Status>(
+        runtime_, [store = store_, name, content, credit](const auto& stop) {
+          const auto wait_for_credit = [&](uint64_t sent_bytes) {
+            credit->WaitUntilGranted(sent_bytes, stop);
+          };
+          return store->CreateObject(name, *content, wait_for_credit, stop);
+        });
   }
   Task<Result<std::string>> ReadObject(std::string name, uint64_t max_bytes) override {
     return RunOnThread<Result<std::string>>(runtime_,

@@ -17,13 +17,17 @@
 
 namespace pinkv {
 
+// Returns once the caller may send `byte_count` more bytes.
+using SendPacer = std::function<Task<>(uint64_t byte_count)>;
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
   // Atomic and durable. Fails with kAlreadyExists, and changes nothing, if `name` exists.
-  virtual Task<Status> CreateObject(std::string name,
-                                    std::shared_ptr<const std::string> content) = 0;
+  // `pacer` may be empty. It spreads the bytes over time if the store sends them over a socket.
+  virtual Task<Status> CreateObject(std::string name, std::shared_ptr<const std::string> content,
+                                    SendPacer pacer) = 0;
   // The first `max_bytes` bytes, or all of a shorter object. Fails with kNotFound if it is absent.
   virtual Task<Result<std::string>> ReadObject(std::string name, uint64_t max_bytes) = 0;
   // The sorted next components of the names that start with `directory`, which is empty or ends

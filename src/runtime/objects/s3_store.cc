@@ -31,6 +31,7 @@ struct Request {
   std::map<std::string, std::string> query{};  // Sorted, as the signature requires.
   std::vector<std::string> headers{};
   std::string_view body{};
+  SendGate gate{};
 };
 
 struct Response {
@@ -71,9 +72,17 @@ size_t AppendReply(char* data, size_t /*item_size*/, size_t size, void* output) 
   return size;
 }
 
-int CheckStop(void* stop, curl_off_t /*unused*/, curl_off_t /*unused*/, curl_off_t /*unused*/,
-              curl_off_t /*unused*/) {
-  return static_cast<const std::stop_token*>(stop)->stop_requested() ? 1 : 0;
+struct ProgressContext {
+  const std::stop_token& stop;
+  const SendGate& gate;
+};
+
+// A nonzero result aborts the request.
+int HandleProgress(void* context, curl_off_t /*unused*/, curl_off_t /*unused*/,
+                   curl_off_t /*unused*/, curl_off_t sent_bytes) {
+  const auto& [stop, gate] = *static_cast<const ProgressContext*>(context);
+  if (gate) gate(static_cast<uint64_t>(sent_bytes));
+  return stop.stop_requested() ? 1 : 0;
 }
 
 class S3Store final : public BlockingStore {
@@ -85,13 +94,14 @@ class S3Store final : public BlockingStore {
         signature_scope_(fmt::format("aws:amz:{}:s3", region)),
         ca_file_(GetVariable("AWS_CA_BUNDLE")) {}
 
-  Status CreateObject(const std::string& name, std::string_view content,
+  Status CreateObject(const std::string& name, std::string_view content, const SendGate& gate,
                       const std::stop_token& stop) const override {
     RETURN_IF_ERROR(
         Execute({.method = "PUT",
                  .key = prefix_ + name,
                  .headers = {"If-None-Match: *", "Content-Type: application/octet-stream"},
-                 .body = content},
+                 .body = content,
+                 .gate = gate},
                 stop));
     return {};
   }
@@ -164,6 +174,7 @@ class S3Store final : public BlockingStore {
     }
 
     Response response;
+    const ProgressContext progress{stop, request.gate};
     std::array<char, CURL_ERROR_SIZE> error_text{};
     CURL* handle = GetThreadHandle(curl_);
     curl_.easy_setopt(handle, CURLOPT_URL, url.c_str());
@@ -184,12 +195,12 @@ class S3Store final : public BlockingStore {
     curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
     curl_.easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
     curl_.easy_setopt(handle, CURLOPT_BUFFERSIZE, kCurlBufferBytes);
-    curl_.easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kCurlBufferBytes);
+    curl_.easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, long{kSendStepBytes});
     curl_.easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendReply);
     curl_.easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
     curl_.easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
-    curl_.easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, CheckStop);
-    curl_.easy_setopt(handle, CURLOPT_XFERINFODATA, &stop);
+    curl_.easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, HandleProgress);
+    curl_.easy_setopt(handle, CURLOPT_XFERINFODATA, &progress);
     curl_.easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
     const CURLcode result = curl_.easy_perform(handle);
     curl_.easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.http_status);

@@ -148,20 +148,21 @@ Task<> Archive::RunComputation(size_t byte_count, std::function<void()> function
   co_await runtime_.RunOnWorker([&](const std::stop_token& /*stop*/) { function(); });
 }
 
-Task<Status> Archive::WriteObject(std::string name, std::string_view header,
-                                  std::string_view body) {
+Task<Status> Archive::WriteObject(std::string name, std::string_view header, std::string_view body,
+                                  SendPacer pacer) {
   CO_RETURN_IF_ERROR(co_await CheckRoot());
-  co_return co_await CreateObject(std::move(name), header, body);
+  co_return co_await CreateObject(std::move(name), header, body, std::move(pacer));
 }
 
-Task<Status> Archive::CreateObject(std::string name, std::string_view header,
-                                   std::string_view body) {
+Task<Status> Archive::CreateObject(std::string name, std::string_view header, std::string_view body,
+                                   SendPacer pacer) {
   const auto bytes = std::make_shared<std::string>();
   co_await RunComputation(body.size(),
                           [&] { *bytes = SealObject(GetIdentity(name), header, body); });
   const Duration timeout = kRequestTimeout + 1s * (bytes->size() / kMinWriteBytesPerSecond);
-  const Status status = co_await RetryRequest<void>(
-      [&] { return WithTimeout(runtime_, timeout, opened_.store->CreateObject(name, bytes)); });
+  const Status status = co_await RetryRequest<void>([&] {
+    return WithTimeout(runtime_, timeout, opened_.store->CreateObject(name, bytes, pacer));
+  });
   if (status || status.error().code != ErrorCode::kAlreadyExists) co_return status;
   // An attempt whose reply was lost may have created it. libcurl repeats some requests by itself.
   CO_ASSIGN_OR_RETURN(const std::string stored, co_await ReadBytes(name, kWholeObject));

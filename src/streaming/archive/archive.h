@@ -47,7 +47,8 @@ class Archive {
   // directory is unmounted or a bucket was emptied.
   Task<Status> CheckRoot();
   // Fails with kAlreadyExists if another writer has created `name`, and like CheckRoot.
-  Task<Status> WriteObject(std::string name, std::string_view header, std::string_view body = {});
+  Task<Status> WriteObject(std::string name, std::string_view header, std::string_view body = {},
+                           SendPacer pacer = {});
   Task<Result<ObjectContent>> ReadObject(std::string name);
   // Nullopt if it does not exist.
   Task<Result<std::optional<ObjectContent>>> FindObject(std::string name);
@@ -80,7 +81,8 @@ class Archive {
                                                         const ObjectStoreFactory& factory,
                                                         ObjectLocation location);
   Task<Result<RootHeader>> ReadRoot(std::optional<uint64_t> expected_id);
-  Task<Status> CreateObject(std::string name, std::string_view header, std::string_view body = {});
+  Task<Status> CreateObject(std::string name, std::string_view header, std::string_view body = {},
+                            SendPacer pacer = {});
   Task<Status> CheckCreateOnlyWrites();
 
   ObjectIdentity GetIdentity(std::string_view name) const;

@@ -51,8 +51,13 @@ Task<Result<Buffer>> ReadStep(FileRegistry& files, const DataFile& file, Chunks&
   co_return co_await transfer::ReadVerifiedChunks(files, file, step);
 }
 
-Task<Status> WriteUnlessPresent(Archive& archive, std::string name, std::string_view body) {
-  const Status status = co_await archive.WriteObject(std::move(name), {}, body);
+// An unpaced part would fill the link's queue, in which commits wait too.
+Task<Status> WriteUnlessPresent(Archive& archive, FileRegistry& files, std::string name,
+                                std::string_view body) {
+  const SendPacer pacer = [&files](uint64_t byte_count) {
+    return files.scheduler().AcquireForRelay(files.runtime(), byte_count);
+  };
+  const Status status = co_await archive.WriteObject(std::move(name), {}, body, pacer);
   co_return !status && status.error().code == ErrorCode::kAlreadyExists ? Status() : status;
 }
 
@@ -107,13 +112,13 @@ Task<Result<ArchivedFile>> UploadFile(Archive& archive, FileRegistry& files, Fil
         if (!bytes) co_return std::unexpected(upload.handle_read_error(data_file, bytes.error()));
         content += bytes->view();
       }
-      CO_RETURN_IF_ERROR(co_await WriteUnlessPresent(archive, name, content));
+      CO_RETURN_IF_ERROR(co_await WriteUnlessPresent(archive, files, name, content));
     }
     upload.report_part(SumSizes(parts[index]), is_missing);
   }
   if (const std::string name = GetFileName(upload.shard, file);
       !upload.existing_names.contains(name)) {
-    CO_RETURN_IF_ERROR(co_await WriteUnlessPresent(archive, name, encoded));
+    CO_RETURN_IF_ERROR(co_await WriteUnlessPresent(archive, files, name, encoded));
   }
   co_return file;
 }

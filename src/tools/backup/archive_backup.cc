@@ -1,7 +1,10 @@
 #include "tools/backup/archive_backup.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/logging.h"
@@ -75,6 +78,7 @@ class ArchiveBackup {
 
  private:
   struct ShardProgress {
+    CopyId preferred_source;
     size_t attempt_count = 0;
     archive::SnapshotProgress reported;
     uint64_t max_bytes_done = 0;
@@ -86,11 +90,27 @@ class ArchiveBackup {
     return entry->second.snapshots.rbegin()->second.source;
   }
 
+  // The previous source has the files that need no upload. Another one is on the least busy host.
+  CopyId ChoosePreferredSource(const ClusterLayout::Shard& shard) {
+    CopyId& preferred = shards_[shard.id].preferred_source;
+    if (preferred == CopyId{}) preferred = FindPreviousSource(shard.id);
+    if (std::ranges::count(shard.voters, preferred, &PeerAddress::copy) == 0) {
+      const auto count_uploads = [&](const PeerAddress& voter) {
+        return upload_counts_[voter.endpoint.host];
+      };
+      // Among equals, the primary comes last.
+      preferred = std::ranges::min(shard.voters | std::views::reverse, {}, count_uploads).copy;
+    }
+    return preferred;
+  }
+
   Task<Result<SlotSet>> UploadPart(ClusterLayout::Shard shard, SlotSet slots) {
     CO_ASSIGN_OR_RETURN(const LogAddress minimum_cut, co_await FetchBackupCut(peers_, shard));
     ShardProgress& state = shards_[shard.id];
     const PeerAddress source =
-        SelectBackupSource(shard, FindPreviousSource(shard.id), state.attempt_count++);
+        SelectBackupSource(shard, ChoosePreferredSource(shard), state.attempt_count++);
+    ++upload_counts_[source.endpoint.host];
+    const absl::Cleanup end_upload = [&] { --upload_counts_[source.endpoint.host]; };
     CO_ASSIGN_OR_RETURN(const auto connection,
                         co_await WithTimeout(runtime_, kSilenceTimeout,
                                              peers_.Connect(source, PeerService::kArchive)));
@@ -137,6 +157,7 @@ class ArchiveBackup {
   archive::Catalog catalog_;
   BackupHeader backup_;
   std::map<ShardId, ShardProgress> shards_;
+  std::map<std::string, size_t> upload_counts_;  // The running ones, by host.
   uint64_t advance_count_ = 0;
 };
 

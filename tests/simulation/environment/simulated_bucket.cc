@@ -12,7 +12,8 @@ class SimulatedObjectStore final : public ObjectStore {
         bucket_(std::move(bucket)),
         prefix_(std::move(prefix)) {}
 
-  Task<Status> CreateObject(std::string name, std::shared_ptr<const std::string> content) override {
+  Task<Status> CreateObject(std::string name, std::shared_ptr<const std::string> content,
+                            SendPacer /*pacer*/) override {
     return RunRequest<void>([name = prefix_ + name, content](SimulatedBucket& bucket) -> Status {
       if (bucket.objects.contains(name) && !bucket.faults.ignores_create_only) {
         return MakeError(ErrorCode::kAlreadyExists, "{} exists", name);

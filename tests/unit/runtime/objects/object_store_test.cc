@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <cstdlib>
 #include <fstream>
 
 #include "runtime/async/combinators.h"
+#include "runtime/objects/blocking_store.h"
 #include "runtime/objects/s3_protocol.h"
 #include "runtime/poll/poll_runtime.h"
 #include "unit/result_support.h"
@@ -22,7 +24,8 @@ class DirectoryStoreTest : public testing::Test {
     return runtime_->RunTask(OpenObjectStore(*runtime_, std::move(location)));
   }
   Task<Status> CreateObject(std::string name, std::string content) {
-    return store_->CreateObject(std::move(name), std::make_shared<std::string>(std::move(content)));
+    return store_->CreateObject(std::move(name), std::make_shared<std::string>(std::move(content)),
+                                {});
   }
   std::vector<std::string> ListChildren(std::string directory) {
     return Unwrap(runtime_->RunTask(store_->ListChildren(std::move(directory))));
@@ -79,6 +82,41 @@ TEST_F(DirectoryStoreTest, RejectsBadLocationsAndKeys) {
   }
   std::ofstream(key_file) << std::string(32, 'k') << "\n";
   EXPECT_EQ(Unwrap(Open({url_, "", key_file})).key, std::string(32, 'k'));
+}
+
+TEST(S3StoreTest, SendsAtMostOneStepMoreThanThePacerHasAllowed) {
+  constexpr uint64_t kContentBytes = 4 * kMiB;
+  constexpr uint64_t kMaxHeaderBytes = 4 * kKiB;
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) setenv(name, "test", 1);
+  setenv("no_proxy", "*", 1);
+  const auto runtime = Unwrap(PollRuntime::Create());
+  const auto listener = Unwrap(runtime->network().Listen({"127.0.0.1", 0}));
+  const ObjectLocation location{"s3://bucket",
+                                fmt::format("http://127.0.0.1:{}", listener->port())};
+  const auto store = Unwrap(runtime->RunTask(OpenObjectStore(*runtime, location))).store;
+  uint64_t allowed_bytes = 0;
+  const SendPacer pacer = [&](uint64_t byte_count) -> Task<> {
+    co_await runtime->Sleep(10ms);
+    allowed_bytes += byte_count;
+  };
+  const auto serve_request = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto socket, co_await listener->Accept());
+    socket->Send("HTTP/1.1 100 Continue\r\n\r\n");
+    // The last byte of the content is the only zero.
+    for (uint64_t received_bytes = 0; !socket->input().ends_with('\0');) {
+      socket->Consume(socket->input().size());
+      CO_RETURN_IF_ERROR(co_await socket->Receive());
+      received_bytes += socket->input().size();
+      EXPECT_LE(received_bytes, kMaxHeaderBytes + allowed_bytes + kSendStepBytes);
+    }
+    socket->Send("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n");
+    co_await socket->WaitForPeerClose();
+    co_return MakeError(ErrorCode::kAborted, "the client has closed its connection");
+  };
+  const auto content = std::make_shared<std::string>(std::string(kContentBytes - 1, 'x') + '\0');
+  Unwrap(
+      runtime->RunTask(Race(*runtime, store->CreateObject("a", content, pacer), serve_request())));
+  EXPECT_GE(allowed_bytes, kContentBytes - kSendStepBytes);
 }
 
 TEST(S3ProtocolTest, ReadsOneProfileOfTheCredentialsFile) {
