@@ -76,6 +76,8 @@ def test_undoes_a_delete_from_s3(build, start_cluster, tmp_path, credentials_fil
         with cluster.create_client() as client:
             assert client.execute_command("GET", "order") == b"placed"
         cluster.run_admin_command("archive", "stop")
+        changes = build.run_pinkv("changes", *location, "--from", format_time(time_before_delete))
+        assert '"operation":"flush"' in changes.stdout
 
         backups = ("--url", f"s3://{BUCKET}/backups", "--endpoint", endpoint)
         for _ in range(2):

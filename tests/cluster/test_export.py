@@ -1,5 +1,6 @@
 """`pinkv export` into Valkey, compared key by key with the cluster."""
 
+import random
 import re
 import signal
 import threading
@@ -220,6 +221,46 @@ def test_key_that_the_target_expires_before_its_renewal_arrives(cluster, tmp_pat
         with valkey.connect() as target:
             assert len(read_keys(target, [*keys, "{s}destination"])) == 3
     assert export.count_reloaded_keys() == 4
+
+
+def generate_short_lived_write(generator):
+    key, other = (f"{{t}}{generator.randrange(60)}" for _ in range(2))
+    ttl, name = generator.randint(1, 1500), generator.randrange(200)
+    pairs = [word for number in range(200) for word in (number, name)]
+    return generator.choice(
+        [
+            ("SET", key, "x" * 5000, "PX", ttl),
+            ("APPEND", key, name),
+            ("HSET", key, *pairs),
+            ("HINCRBY", key, name, 1),
+            ("HPEXPIRE", key, ttl, "FIELDS", 200, *range(200)),
+            ("HPEXPIRE", key, ttl, "FIELDS", 1, name),
+            ("HPERSIST", key, "FIELDS", 1, name),
+            ("RPUSH", key, *pairs),
+            ("LPOP", key, 150),
+            ("ZADD", key, *reversed(pairs)),
+            ("ZREMRANGEBYRANK", key, 5, 100),
+            ("XADD", key, "*", "field", name),
+            *[("PEXPIRE", key, ttl)] * 3,
+            ("PERSIST", key),
+            ("RENAME", key, other),
+            ("COPY", key, other, "REPLACE"),
+        ]
+    )
+
+
+def test_deadlines_that_pass_within_the_lag(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    generator = random.Random(1)
+    with export.follow() as process, cluster.connect_to_primary("{t}") as connection:
+        for index in range(600):
+            connection.execute_pipeline(generate_short_lived_write(generator) for _ in range(20))
+            # No later write replaces this key.
+            connection.execute_pipeline([("RENAME", f"{{t}}{index % 60}", f"{{t}}kept{index}")])
+            time.sleep(0.01)
+        time.sleep(1.5)
+        export.finish_and_compare(process)
+    assert export.count_reloaded_keys() > 0
 
 
 @contextmanager
