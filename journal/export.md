@@ -63,11 +63,11 @@ about 50 on its 32 cores.
 
 | | Result |
 | --- | --- |
-| Pause from the writers' stop to the finish, after 100,000 requests/s | 2.35 s in both runs |
-| Following that load | 0.24 cores, and a lag of 1.1 to 2.4 s |
+| Pause from the writers' stop to the finish, after 100,000 requests/s | 2.35, 2.35 and 2.66 s |
+| Following that load | 0.24 cores, and a lag of 1.1 to 2.9 s |
 | 1 million sessions and as many carts | 164,000 keys/s. 6.6 s of the export's CPU time, and 16.6 s of Valkey's |
 | The same with a leaderboard of 1 million members, in one scan | 85,000 and 89,000 keys/s |
-| That in 12 ranges of slots at once | 107,000 keys/s |
+| That in 12 ranges of slots at once | 107,000 and 114,000 keys/s. Peak memory 510 MB. |
 | A leaderboard of 10 million members | 36 s, of which Valkey used 30 s. Peak memory 366 MB. |
 
 Valkey's CPU time is the limit: 8 µs per key, including Lua. Plain pipelines for the first load
