@@ -89,6 +89,7 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_6_SERVER) $(R
 # The known issues, as expected failures. They skip without root.
 known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_8_SERVER)
 	tools/install-packages test faults
+	cmake --build build/$(PRESET) --target simulation_test
 	PINKV_BUILD_DIR=build/$(PRESET) REDIS_8_SERVER=$(CURDIR)/$(REDIS_8_SERVER) \
 	  $(PYTHON) -m pytest tests/known_bugs -rfsX --numprocesses=$(KNOWN_BUG_JOBS) $(PYTEST_FLAGS)
 

@@ -38,5 +38,17 @@ down, so about 32,000 of its requests passed its timeout of 30 s. A client with 
 **Slot groups.** A [sync by slot range](sync-by-slot-range.md) needs only the values of one group at each cut, so the writes have to replace more than the cap
 while the smallest group is sent. Pacing remains for that case, and for a shard whose data is in one slot.
 
+**Migrations.** The automatic relief of a hot shard started three migrations under a cap of a fifteenth
+of its data, and each was revoked until the relief gave up. From its second revocation on, a migration
+now halves its run, and each finished run lets the next grow by an eighth. The first retry keeps its
+slots, because it reuses all files. `MigrationThatWritesOutrunFinishesInShorterRuns` had not finished
+after 29 attempts in three minutes; it now ends with runs of 290 to 600 of its 4,096 slots.
+
+A shorter run reuses the staged files of the longer one, and drops their other sections. The next run
+then took the same files for those sections, so a checkpoint listed them twice. The values were right,
+also after a restart, but nothing else expects that. A staged file now loses the slots that a run drops
+(`NoStagedFileServesTwoRunsOfAMigration`).
+
 **Still open.** Such a sync below about 1/16 of the write rate is not paced, and never finishes. Nor does one that needs less than an eighth of its rate, nor a
-migration or a backup that the writes outrun. `tests/known_bugs/cases/move_under_load.py` is the expected failure.
+backup that the writes outrun. A migration pins the whole shard's log during each run, so it never finishes if the cap holds less than a checkpoint and a handoff take. That
+was so for the relief above, whose cap held 1.6 s of log. `tests/known_bugs/cases/move_under_load.py` is the expected failure.

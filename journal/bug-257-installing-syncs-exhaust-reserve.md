@@ -157,3 +157,19 @@ copy's log at every probe.
 
 With the first fix alone, 1 of 20 seeds of `LearnersThatCatchUp...` failed. With both, that test and
 the two others of tight disks pass with seeds 1 to 20.
+
+## What remains
+
+A sweep with twelve seeds each wrote for 40 s and then waited for two minutes.
+
+| Shards; disk per data | Least free space, KiB | Unfinished | Without writes, of six |
+| --- | --- | --- | --- |
+| 4; 1.4 | 609 | 6 | All finish |
+| 4; 1.5 | 575 | 0 | |
+| 16; 1.6 | 402 | 11 | All finish |
+| 16; 1.8 | 695 | 0 | |
+
+No run fell below two segments, which are 256 KiB. But a disk that takes the syncs of idle shards may
+never take them after overwrites: in the two runs that were read, the last download was refused again
+and again, once for 4% more than was available. `tests/known_bugs/cases/syncs_wait_for_space.py` is
+the expected failure.

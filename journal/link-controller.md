@@ -85,3 +85,6 @@ The return is fixed. The two runs with seconds in a migration were those in whic
 writes at rest by 145 ms or more, and the generator's 1,024 requests in flight need a latency below
 70 ms. The earlier version did not meet such a machine, so it is open whether the raised target, which
 permits a longer queue just then, made them worse.
+
+[Later changes](move-pacing.md) removed the shortened round trips, and made the growth depend on
+sustained use.

@@ -31,6 +31,11 @@ class RepairFloor {
   }
 
   void RecordDelay(MonotonicTime now, Duration delay) {
+    // The start is too steep for two windows of evidence, so it pauses while samples are delayed.
+    const MonotonicTime previous_time = std::exchange(sample_time_, now);
+    if (delay >= saturated_delay_ && ramp_.increase_per_second == kStartIncreasePerSecond) {
+      ramp_ = {now, GetRate(previous_time), kStartIncreasePerSecond};
+    }
     min_delay_ = std::min(min_delay_, delay);
     if (now - window_start_ < kWindowDuration) return;
     const bool had_repair = activity_time_ >= std::exchange(window_start_, now);
@@ -69,6 +74,7 @@ class RepairFloor {
 
   Duration saturated_delay_;
   std::optional<MonotonicTime> activity_time_;
+  MonotonicTime sample_time_;
   MonotonicTime window_start_;
   Duration min_delay_ = Duration::max();
   Duration previous_min_delay_{};

@@ -265,8 +265,11 @@ void LeaseRegistry::RequestMaintenance() {
 
 Task<Status> LeaseRegistry::WaitForMaintenance() {
   const uint64_t pass_count = started_pass_count_ + 1;
-  RequestMaintenance();
-  while (maintenance_status_ && finished_pass_count_ < pass_count) co_await pass_finished_.Wait();
+  while (maintenance_status_ && finished_pass_count_ < pass_count) {
+    // A pass that had already started may have absorbed the previous request.
+    if (started_pass_count_ < pass_count) RequestMaintenance();
+    co_await pass_finished_.Wait();
+  }
   co_return maintenance_status_;
 }
 

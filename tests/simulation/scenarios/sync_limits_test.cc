@@ -338,6 +338,25 @@ TEST(SyncLimitsScenario, SyncsToATightDiskLeaveTwoSegments) {
   }
 }
 
+constexpr uint32_t kSmallShardCount = 16;
+constexpr uint64_t kBarelySufficientBytes = 4 * kDataBytes / 10 * 16;
+
+TEST(SyncLimitsScenario, BarelySufficientDiskTakesAllSyncsWithoutWrites) {
+  ConcurrentSyncs scenario("idle syncs to a tight disk", kSmallShardCount, kBarelySufficientBytes);
+  scenario.WaitUntil("all syncs have finished", [&] { return scenario.IsHealthy(); });
+}
+
+// Bug 257, which is open. tests/known_bugs runs this test as an expected failure.
+TEST(SyncLimitsScenario, DISABLED_BarelySufficientDiskTakesAllSyncsOnceWritesEnd) {
+  for (int seed = 0; seed < 4; ++seed) {
+    ConcurrentSyncs scenario(fmt::format("many syncs, seed {}", seed), kSmallShardCount,
+                             kBarelySufficientBytes);
+    scenario.OverwriteUntil([&] { return scenario.IsHealthy(); }, 40s);
+    scenario.RunFor(2min);
+    ASSERT_TRUE(scenario.IsHealthy()) << "the syncs still wait for space";
+  }
+}
+
 TEST(SyncLimitsScenario, LearnerThatWaitsForSpaceCatchesUpOnceAVoterFails) {
   for (const FaultKind kind : {FaultKind::kPause, FaultKind::kHungDisk}) {
     ClusterOptions options{

@@ -168,6 +168,20 @@ TEST_F(LeaseCapTest, ExtraSpareSegmentsUseHalfOfTheCapUntilALeaseNeedsIt) {
   EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
 }
 
+TEST_F(LeaseCapTest, LeaseIsGrantedPromptlyWhileSpareSegmentsAreDeleted) {
+  leases().SetSpareSegmentDemand(10 * kTestFileBytes);
+  simulation_.RunFor(2s);
+  for (int index = 0; index < 10; ++index) RunTask(copy().log().AppendSegment(copy().files()));
+  ReplaceFiles(0);
+  simulation_.RunFor(2s);
+  const size_t file_count = disk_.ListFiles().size();
+  leases().SetSpareSegmentDemand(0);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return disk_.ListFiles().size() < file_count; }, 2s));
+  const MonotonicTime start_time = machine_.Now();
+  Unwrap(RunTask(leases().AcquireCheckpointLease(MakeRequest(1))));
+  EXPECT_LT(machine_.Now() - start_time, 100ms);
+}
+
 TEST_F(LeaseCapTest, RevokesAndGrantsOnFullDisk) {
   const CheckpointLease revoked = Unwrap(Acquire(MakeRequest(1)));
   ReplaceFiles(6);
