@@ -19,6 +19,7 @@ today's.
 - [The request executor](request-executor.md)
 - [Sending on other cores](send-threads.md)
 - [Receiving and sending on io_uring](socket-path.md)
+- [Smaller batches at the same number of packets](staggered-input.md)
 - [Fewer wakeups and sends per request](wakeup-interval.md)
 
 ## Storage
@@ -88,6 +89,7 @@ today's.
 - [The handoff is decided in the source's log](migration-handoff.md)
 - [A migration keeps its files through a failover](migration-retries.md)
 - [The speed of a migration](migration-speed.md)
+- [Why migrations were slow, and why clients noticed them](move-pacing.md)
 - [Where a move takes its data from](move-sources.md)
 - [A planner without an election](placement-planner.md)
 - [Operations with a target instead of a fixed plan](placement-reconciler.md)
@@ -156,6 +158,9 @@ today's.
 - [The archive's object layout](archive-layout.md)
 - [Defaults of backup, restore and salvage that only a note guarded (bug 317)](backup-and-salvage-defaults.md)
 - [Backup, restore and scrubbing](backup-and-scrubbing.md)
+- [The change feed: annotations, the follower and its cursor](change-feed.md)
+- [The export to Redis](export.md)
+- [Slots that follow an outside source](following.md)
 - [A standby cluster](standby.md)
 
 ## Operations
@@ -221,8 +226,8 @@ today's.
 - [Halving the manual](manual-for-0.5.md)
 - [Writes per core on a moving shard](moving-shard.md)
 - [One shard at the real size](real-size.md)
+- [The release at scale](release-at-scale.md)
 - [What the slowest requests of a moving shard wait for](saturated-loop.md)
-- [Smaller batches at the same number of packets](staggered-input.md)
 - [Scaling to 180 nodes](scale.md)
 - [End-to-end profiles of the write path](throughput-profile.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -590,3 +595,6 @@ today's.
 - [373: a start from an older snapshot erased the claim of the last stop](bug-373-older-snapshot-erases-stop-claim.md)
 - [374: a pause of the server could end a refused pipeline](bug-374-pause-ends-refused-pipeline.md)
 - [375: `copy-keys` dropped the pending entries of deleted entries](bug-375-copy-keys-dropped-pending-entries.md)
+- [376: a closed witness outside the placement got no successor](bug-376-closed-witness-has-no-successor.md)
+- [377: a full seed port refused probes again](bug-377-probe-refused-by-a-full-port.md)
+- [378: a slot moved to a shard that had just followed a clock step](bug-378-migration-across-a-clock-step.md)
