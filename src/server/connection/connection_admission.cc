@@ -16,7 +16,7 @@ namespace pinkv {
 namespace {
 
 constexpr char kTlsHandshakeRecordType = 22;
-// Leaves nine tenths of an overloaded loop to the requests of the established clients.
+// Leaves nine tenths of a saturated loop to the requests of the established clients.
 constexpr uint32_t kOverloadedSetupWeight = SchedulingGroup::kDefaultWeight / 9;
 constexpr size_t kMaxExcessConnections = 256;
 constexpr Duration kFirstRequestTimeout = 1s;
@@ -92,9 +92,10 @@ ConnectionAdmission::ConnectionAdmission(ClientPort& port)
       client_scope_(runtime_) {}
 
 Task<> ConnectionAdmission::AddConnection(std::unique_ptr<Socket> socket) {
-  const bool is_overloaded =
+  const bool is_saturated =
+      port_.scheduler.WasRecentlyCongested() ||
       port_.executor.admission().overload_detector().IsOverloaded(runtime_.Now());
-  setup_group_.set_weight(is_overloaded ? kOverloadedSetupWeight : SchedulingGroup::kDefaultWeight);
+  setup_group_.set_weight(is_saturated ? kOverloadedSetupWeight : SchedulingGroup::kDefaultWeight);
   if (!budget_.CanAdmitClient() && !has_file_wait_timed_out_) co_await WaitForFilesToClose();
   co_await WaitForAcceptTurn();
   co_await WaitForMemoryGrant();
