@@ -88,3 +88,8 @@ start, 305 ms. Those runs did not alternate, and the machine's load varied betwe
 - The bug reproductions 320 and 321 need 45,000 and 50,000 writes/s. On the busy machine their writes
   were 1 to 5 s behind before any move began, in three of four runs. Simulated at those rates, their
   longest writes are 47 and 44 ms.
+- The reproduction of 322 needs 30 MB/s onto a link that also carries six shards' logs. On the busy
+  machine it had 27.7, 18.9 and 28.7 MB/s before these changes, and 23.5 and 12.9 after, with write
+  backlogs of up to a minute in both versions. **So a slower repair onto a serving node is not ruled
+  out:** its floor now sees queues that the shortened round trips hid. Where the sources' links are the
+  limit, simulated repairs kept their rate (57.9 and 58.0 MB/s).
