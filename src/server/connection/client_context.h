@@ -50,8 +50,8 @@ struct NodeCounters {
   MemoryQuota small_buffer_memory{kMinSmallBufferMemoryBytes};  // See SmallBufferMonitor.
   MemoryQuota connection_memory{UINT64_MAX};                    // What an idle one takes.
   std::atomic<uint64_t> index_bytes = 0;                        // Of all copies.
-  // What those two quotas may reach before the caches have had the time to shrink.
-  std::atomic<uint64_t> granted_small_buffer_bytes = UINT64_MAX;
+  // What all buffers, and the connections, may reach before the caches have had the time to shrink.
+  std::atomic<uint64_t> granted_buffer_bytes = UINT64_MAX;
   std::atomic<uint64_t> granted_connection_bytes = UINT64_MAX;
   LoginThrottle login_throttle;
   MessageBroker message_broker;

@@ -13,10 +13,15 @@ constexpr uint64_t kReservedBytes = 112 * kMiB;
 constexpr uint64_t kReservedConnectionCount = 1000;
 // So much is always granted, out of what the caches leave for bursts.
 constexpr uint64_t kSmallBufferGrantDivisor = 32;
-constexpr uint64_t kMinConnectionGrantBytes = kMiB;
+constexpr uint64_t kMinGrantBytes = kMiB;
 constexpr uint64_t kMinConnectionMemoryBytes = 8 * kMiB;
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+// Two small replies of a connection are one large buffer, so one grant covers both kinds.
+uint64_t SumBufferMemory(const NodeCounters& counters) {
+  return counters.client_memory.used_bytes() + counters.small_buffer_memory.used_bytes();
+}
 
 }  // namespace
 
@@ -41,19 +46,24 @@ void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters) {
   counters.connection_memory.set_limit_bytes(std::max(kMinConnectionMemoryBytes, free_bytes / 3));
 }
 
+uint64_t CountUnusedSmallBufferBytes(const NodeCounters& counters) {
+  const MemoryQuota& quota = counters.small_buffer_memory;
+  return std::min(SubtractSaturating(quota.limit_bytes(), quota.used_bytes()),
+                  SubtractSaturating(counters.granted_buffer_bytes, SumBufferMemory(counters)));
+}
+
 uint64_t SumClientMemory(const NodeCounters& counters) {
-  return counters.client_memory.used_bytes() + counters.small_buffer_memory.used_bytes() +
-         counters.connection_memory.used_bytes();
+  return SumBufferMemory(counters) + counters.connection_memory.used_bytes();
 }
 
 // A reply is in two buffers for a moment, and leaves free heap memory behind.
 void GrantClientMemory(const NodeInfo& node, NodeCounters& counters, uint64_t resident_bytes) {
   const uint64_t headroom_bytes = SubtractSaturating(node.memory_limit_bytes, resident_bytes);
-  counters.granted_small_buffer_bytes = std::max(
-      counters.small_buffer_memory.used_bytes() + headroom_bytes / 8,
+  counters.granted_buffer_bytes = std::max(
+      SumBufferMemory(counters) + std::max(headroom_bytes / 8, kMinGrantBytes),
       std::min(node.memory_limit_bytes / kSmallBufferGrantDivisor, kMinSmallBufferMemoryBytes));
-  counters.granted_connection_bytes = counters.connection_memory.used_bytes() +
-                                      std::max(headroom_bytes / 4, kMinConnectionGrantBytes);
+  counters.granted_connection_bytes =
+      counters.connection_memory.used_bytes() + std::max(headroom_bytes / 4, kMinGrantBytes);
 }
 
 uint64_t EstimateConnectionBytes(bool uses_tls) { return uses_tls ? 32 * kKiB : 8 * kKiB; }

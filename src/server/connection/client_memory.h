@@ -13,6 +13,8 @@ uint64_t ComputeClientMemoryLimit(uint64_t memory_bytes, uint64_t connection_cou
 // Sets the limits of all quotas in `counters`. Concurrent calls may leave outdated ones, so it is
 // also called periodically.
 void UpdateClientMemoryLimits(const NodeInfo& node, NodeCounters& counters);
+// What small buffers may still take, by their limit and by the grant.
+uint64_t CountUnusedSmallBufferBytes(const NodeCounters& counters);
 // What the caches and buffers of the copies have to leave for the clients.
 uint64_t SumClientMemory(const NodeCounters& counters);
 // Sets the grants in `counters`. Called whenever the caches are resized.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "server/connection/client_memory.h"
 #include "server/connection/client_session.h"
 
 namespace pinkv {
@@ -26,7 +27,7 @@ bool IsAbove(const MemoryQuota& quota, uint64_t percent) {
 }
 
 uint64_t GetGrantedBytes(const ClientPort& port) {
-  return port.context.counters.granted_small_buffer_bytes;
+  return port.context.counters.granted_buffer_bytes;
 }
 
 }  // namespace
@@ -76,7 +77,7 @@ void SmallBufferMonitor::MeasureConnections() {
   reservation_.Resize(has_many_connections ? idle_bytes_ + busy_bytes : 0);
   if (busy_bytes > 0 && IsAbove(quota, 75)) DropStalledReaders();
   const uint64_t limit_bytes = std::min(quota.limit_bytes(), GetGrantedBytes(port_));
-  const uint64_t unused_bytes = limit_bytes - std::min(limit_bytes, quota.used_bytes());
+  const uint64_t unused_bytes = CountUnusedSmallBufferBytes(port_.context.counters);
   // A port with few busy connections is not the cause.
   is_exhausted_ = unused_bytes == 0 && busy_bytes > limit_bytes / 100 * kMinExhaustedPercent;
   if (is_exhausted_) RefuseRunningBatches();
