@@ -1,10 +1,12 @@
 """`pinkv export` into Valkey, compared key by key with the cluster."""
 
+import itertools
 import random
 import re
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -37,10 +39,10 @@ class Export:
         return self.cluster.build.run_pinkv(*self.arguments, *flags, check=check)
 
     @contextmanager
-    def follow(self, log_path=None):
+    def follow(self, *flags, log_path=None):
         log_path = log_path or self.log_path
         log_path.write_text("")
-        command = (self.cluster.build.pinkv, *self.arguments, "--follow")
+        command = (self.cluster.build.pinkv, *self.arguments, "--follow", *flags)
         with run_process(command, log_path) as process:
             try:
                 self.wait_for_output("loaded 16384 slots", process, log_path)
@@ -309,7 +311,7 @@ def test_survives_faults_on_both_sides_and_its_own_restart(cluster, tmp_path):
         with write_continuously(cluster):
             with export.follow():
                 time.sleep(2)
-            process = processes.enter_context(export.follow())
+            process = processes.enter_context(export.follow("--replace"))
             cluster.migrate_slots("0-4000", 1)
             cluster.restart_node(cluster.get_primary(1)["node"])
             slot = next(slot for tag in range(40) if (slot := compute_slot(str(tag))) < 5000)
@@ -347,6 +349,58 @@ def test_follows_a_flush_and_a_restore(cluster, tmp_path):
         assert {key[:3] for key in read_valkey_keys(servers)} == {b"old", b"new"}
 
 
+def test_notices_that_the_target_has_lost_the_deletion_of_old_keys(cluster, tmp_path):
+    """It puts a slot back to a state during its clear, as a failover to a lagging replica does."""
+    slot = compute_slot("old")
+    with run_valkey_cluster(tmp_path, 1, 0) as [valkey], valkey.connect() as target:
+        export = Export(cluster, tmp_path, [valkey])
+        for first in range(0, 100_000, 5000):
+            keys = (f"{{old}}{number}" for number in range(first, first + 5000))
+            target.execute_command("MSET", *(word for key in keys for word in (key, 1)))
+        tag = next(tag for tag in itertools.count() if compute_slot(str(tag)) == slot)
+        position_key = f"pinkv-export:{{{tag}}}"
+
+        def read_position_during_clear():
+            while True:
+                commands = [("GET", position_key), ("CLUSTER", "COUNTKEYSINSLOT", slot)]
+                position, key_count = target.execute_pipeline([["MULTI"], *commands, ["EXEC"]])[-1]
+                if position and key_count < 100_000:
+                    return position if key_count > 1 else b"wrong, because the clear has ended"
+
+        with ThreadPoolExecutor() as executor:
+            position = executor.submit(read_position_during_clear)
+            with export.follow("--replace") as process:
+                valkey.execute_command("MSET", position_key, position.result(), "{old}0", 1)
+                export.finish_and_compare(process)
+
+
+def test_repeated_command_keeps_the_writes_of_the_targets_clients(cluster, tmp_path, valkey):
+    def assert_refused(message, *flags):
+        valkey.execute_command("SET", "order", "written in the target")
+        assert message in export.run_export("--follow", *flags, check=False).stderr
+        assert valkey.execute_command("GET", "order") == b"written in the target"
+
+    export = Export(cluster, tmp_path, [valkey])
+    with export.follow():
+        pass
+    assert_refused("an unfinished export; add --replace")
+    for _ in range(2):
+        with export.follow("--replace") as process:
+            export.finish_and_compare(process)
+        assert_refused("has finished, so clients may have written", "--replace")
+        valkey.execute_command("FLUSHDB")
+        with export.follow():
+            pass
+
+
+def test_refuses_a_target_that_evicts_keys(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    valkey.execute_command("CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", "1gb")
+    assert "maxmemory-policy volatile-lru" in export.run_export(check=False).stderr
+    valkey.execute_command("CONFIG", "SET", "maxmemory", 0)
+    export.run_export()
+
+
 def test_writes_only_to_a_target_that_belongs_to_it(cluster, tmp_path, valkey):
     export = Export(cluster, tmp_path, [valkey])
     assert "belongs to no export" in export.request_finish(check=False).stderr
@@ -357,7 +411,7 @@ def test_writes_only_to_a_target_that_belongs_to_it(cluster, tmp_path, valkey):
 
     with export.follow() as paused_process, cluster.create_client() as client:
         paused_process.send_signal(signal.SIGSTOP)
-        with export.follow(tmp_path / "second.log") as process:
+        with export.follow("--replace", log_path=tmp_path / "second.log") as process:
             export.request_finish()
             assert process.wait(60) == 0
         valkey.execute_command("SET", "key", "written after the cutover")

@@ -23,6 +23,22 @@ Task<Result<std::optional<ExportState>>> ReadState(TargetConnections& connection
   co_return state ? std::optional(std::move(*state)) : std::nullopt;
 }
 
+// Clients use the target of an unfinished export too, if its cluster was lost before the finish.
+Status CheckReplacement(ReplacementPolicy policy, uint64_t key_count, bool has_unfinished_export) {
+  const uint64_t state_key_count = has_unfinished_export ? 1 : 0;
+  if (key_count <= state_key_count || policy == ReplacementPolicy::kAlways) return {};
+  if (policy == ReplacementPolicy::kNever) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "the target has {} keys{}; add --replace to delete them", key_count,
+                     has_unfinished_export ? " and an unfinished export" : "");
+  }
+  if (has_unfinished_export) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "an export of this archive to this target has finished, so clients may have "
+                   "written its {} keys; to export again, empty it with FLUSHDB",
+                   key_count);
+}
+
 }  // namespace
 
 Task<Result<TargetFeatures>> ExportControl::InspectTarget(uint64_t& key_count) {
@@ -30,7 +46,7 @@ Task<Result<TargetFeatures>> ExportControl::InspectTarget(uint64_t& key_count) {
   TargetFeatures features{topology->is_cluster, /*has_stream_counters=*/true};
   for (const RedisShard& shard : topology->shards) {
     CO_ASSIGN_OR_RETURN(RedisConnection * connection, co_await connections_.Connect(shard.primary));
-    CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection->Call({"INFO", "server"}));
+    CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection->Call({"INFO"}));
     if (FindInfoField(info.text(), "pinkv_version")) {
       co_return MakeError(ErrorCode::kInvalidArgument,
                           "{} is pinkv, but --to must be a Redis or Valkey; see `pinkv restore`",
@@ -44,25 +60,30 @@ Task<Result<TargetFeatures>> ExportControl::InspectTarget(uint64_t& key_count) {
                           shard.primary.ToString(), version);
     }
     features.has_stream_counters &= number >= 7;
+    // No position shows an eviction.
+    if (const auto policy = FindInfoField(info.text(), "maxmemory_policy").value_or("noeviction");
+        policy != "noeviction" && FindInfoField(info.text(), "maxmemory") != "0") {
+      co_return MakeError(
+          ErrorCode::kInvalidArgument,
+          "{} has maxmemory-policy {}, so it may drop exported keys; set noeviction",
+          shard.primary.ToString(), policy);
+    }
     CO_ASSIGN_OR_RETURN(const ReplyView size, co_await connection->Call({"DBSIZE"}));
     key_count += size.integer();
   }
   co_return features;
 }
 
-Task<Result<TargetFeatures>> ExportControl::Claim(uint64_t archive_id, bool replaces_keys) {
+Task<Result<TargetFeatures>> ExportControl::Claim(ReplacementPolicy policy) {
   TargetFeatures features;
   const auto claim = [&]() -> Task<Status> {
     uint64_t key_count = 0;
     CO_ASSIGN_OR_RETURN(features, co_await InspectTarget(key_count));
     CO_ASSIGN_OR_RETURN(const std::optional<ExportState> previous,
                         co_await ReadState(connections_));
-    if (key_count > 0 && !replaces_keys && (!previous || previous->archive_id != archive_id)) {
-      co_return MakeError(ErrorCode::kAlreadyExists,
-                          "the target has {} keys; add --replace to delete them", key_count);
-    }
-    state_ = {archive_id, previous ? previous->generation + 1 : 1,
-              connections_.runtime().GetRandom(), "starting"};
+    CO_RETURN_IF_ERROR(CheckReplacement(policy, key_count, previous.has_value()));
+    state_ = {previous ? previous->generation + 1 : 1, connections_.runtime().GetRandom(),
+              "starting"};
     CO_ASSIGN_OR_RETURN(const ReplyView request,
                         co_await connections_.Call(kExportFinishKey, {"GET", kExportFinishKey}));
     if (request.text() == kFinished) {

@@ -15,11 +15,17 @@ inline constexpr std::string_view kExportStateKey = "{pinkv-export}:state";
 inline constexpr std::string_view kExportFinishKey = "{pinkv-export}:finish";
 
 struct ExportState {
-  uint64_t archive_id = 0;
   // The export with the highest pair owns the target.
   uint64_t generation = 0;
   uint64_t run_id = 0;
   std::string progress;
+};
+
+// What an export may do with a target that has keys.
+enum class ReplacementPolicy : uint8_t {
+  kNever,
+  kAfterUnfinishedExport,  // An earlier one has finished there, so clients may be using it.
+  kAlways,
 };
 
 struct TargetFeatures {
@@ -33,9 +39,8 @@ class ExportControl {
   explicit ExportControl(RedisCluster& cluster)
       : connections_(cluster), mutex_(cluster.runtime(), 1) {}
 
-  // Takes the target over. Fails with kAlreadyExists if it has keys, unless `replaces_keys` or they
-  // are from an unfinished export of the same archive.
-  Task<Result<TargetFeatures>> Claim(uint64_t archive_id, bool replaces_keys);
+  // Takes the target over. Fails with kAlreadyExists if it has keys that `policy` protects.
+  Task<Result<TargetFeatures>> Claim(ReplacementPolicy policy);
   uint64_t run_id() const { return state_.run_id; }
   // Publishes `progress` unless it is empty, and returns whether a `--finish` waits. Fails with
   // kConflict if the target no longer belongs to this export.

@@ -1,5 +1,6 @@
 #include "tools/feed/exporter.h"
 
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "streaming/archive/retention.h"
 #include "streaming/archive/time_text.h"
@@ -263,6 +264,33 @@ class Exporter final : private changes::ChangeSink {
   uint64_t reloaded_key_count_ = 0;
 };
 
+// The archive has this object once `--finish` has succeeded. It is not in the target, whose keys
+// must then equal the cluster's.
+std::string GetFinishMarkName(const RedisLocation& target) {
+  std::string text = std::to_string(target.database.value_or(0));
+  for (const Endpoint& seed : target.seeds) text += "," + seed.ToString();
+  return fmt::format("exports/{:016x}", ComputeChecksum(text));
+}
+
+// A supervisor may repeat the command of an export that has followed and finished.
+Task<Result<ReplacementPolicy>> SelectReplacementPolicy(archive::Archive& archive,
+                                                        const RedisLocation& target,
+                                                        const ExportOptions& options) {
+  if (!options.replaces_keys) co_return ReplacementPolicy::kNever;
+  if (!options.follows) co_return ReplacementPolicy::kAlways;
+  CO_ASSIGN_OR_RETURN(const auto mark, co_await archive.FindObject(GetFinishMarkName(target)));
+  co_return mark ? ReplacementPolicy::kAfterUnfinishedExport : ReplacementPolicy::kAlways;
+}
+
+Task<> WriteFinishMark(archive::Archive& archive, const RedisLocation& target) {
+  const Status status = co_await archive.WriteObject(GetFinishMarkName(target), {});
+  if (status || status.error().code == ErrorCode::kAlreadyExists) co_return;
+  LogWarning(
+      "cannot record the finish, so repeating this command with --replace would delete the "
+      "target's keys: {}",
+      status.error());
+}
+
 }  // namespace
 
 Task<Result<UnixMillis>> RunExport(archive::Archive& archive, RedisCluster& target,
@@ -272,11 +300,14 @@ Task<Result<UnixMillis>> RunExport(archive::Archive& archive, RedisCluster& targ
   CO_ASSIGN_OR_RETURN(const auto mirror,
                       co_await changes::SlotMirror::Open(archive, scheduler, options.scratch));
   ExportControl control(target);
-  CO_ASSIGN_OR_RETURN(const TargetFeatures features,
-                      co_await control.Claim(archive.root().archive_id, options.replaces_keys));
+  CO_ASSIGN_OR_RETURN(const ReplacementPolicy policy,
+                      co_await SelectReplacementPolicy(archive, target.location(), options));
+  CO_ASSIGN_OR_RETURN(const TargetFeatures features, co_await control.Claim(policy));
   TargetWriter writer(target, features, control.run_id());
   Exporter exporter(archive, *mirror, control, writer, options);
-  co_return co_await exporter.Run();
+  CO_ASSIGN_OR_RETURN(const UnixMillis time, co_await exporter.Run());
+  if (options.follows) co_await WriteFinishMark(archive, target.location());
+  co_return time;
 }
 
 }  // namespace pinkv

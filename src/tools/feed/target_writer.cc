@@ -27,7 +27,8 @@ enum class Outcome : uint8_t { kDone, kWrongPosition, kCommandFailed, kHasMoreKe
 // next position, and then each command after its size, which is negative if its key must exist.
 //
 // The position has the suffix "!" unless every command has succeeded. A repetition of such a script
-// therefore finds a wrong position, and does not hide the failure.
+// therefore finds a wrong position, and does not hide the failure. A clear is repeated until the
+// slot is empty, and only then advances the position.
 constexpr std::string_view kScript = R"(
 local call, try, arguments = redis.call, redis.pcall, ARGV
 local kind, expected, position = ARGV[1], ARGV[2], ARGV[3]
@@ -37,7 +38,7 @@ if expected ~= '' and current ~= expected then
 end
 if kind == 'v' then return {0} end
 local reply = kind == 'r' and try('DEL', KEYS[1]) or
-              try('SET', KEYS[1], kind == 'c' and position or position .. '!')
+              try('SET', KEYS[1], kind == 'c' and current or position .. '!')
 if type(reply) == 'table' and reply.err then return reply end
 if kind == 'r' then return {0} end
 if kind == 'c' then
@@ -45,7 +46,9 @@ if kind == 'c' then
   for _, key in ipairs(keys) do
     if key ~= KEYS[1] and key ~= ARGV[5] and key ~= ARGV[6] then call('UNLINK', key) end
   end
-  return {#keys == 1000 and 3 or 0}
+  if #keys == 1000 then return {3} end
+  call('SET', KEYS[1], position)
+  return {0}
 end
 local result, index, count = {0}, 4, #arguments
 while index <= count do
@@ -306,7 +309,7 @@ void TargetWriter::AppendScript(std::string& output, SlotId id) {
   const bool is_clear = script.kind == kClearKind;
   if (script.next_position.empty()) {
     script.next_position = script.kind == kRemoveKind ? std::string(kAbsentPosition)
-                           : is_clear || script.kind == kVerifyKind
+                           : script.kind == kVerifyKind
                                ? slot.position
                                : fmt::format("{:x}.{:x}", run_id_, ++position_count_);
   }

@@ -1,0 +1,25 @@
+# Bug 381: a repeated export empties a target that clients use
+
+Found by reading, in unreleased code. A supervisor that restarts `pinkv export --follow` could delete
+everything that clients had written to Redis, in two ways.
+
+1. The cluster is lost, so `--finish` cannot succeed, and the operator moves the clients anyway. A
+   restart took the state key as permission to empty the target, without `--replace`.
+2. The runbook's command has `--replace`, because its target is the old Redis. The process exits at
+   the finish, a supervisor starts it again, and by then the clients are there.
+
+The first is fixed by always requiring `--replace` for a target with keys. That makes the second more
+likely, since operators will put the flag into their service files. So a finish must be remembered.
+
+| Where | Verdict |
+| --- | --- |
+| A key in the target | Certain, but its keys would never equal the cluster's |
+| The target's script cache | Gone after a restart or a failover |
+| The scratch directory | Gone with a container |
+| **An object in the archive, named by the target's address** | Chosen. It needs write access, and the export warns if it has none. |
+
+With that object, `--follow --replace` accepts only an empty target or an unfinished export. One case
+is left: clients that use an unfinished target while a supervisor repeats `--replace`. Nothing in
+Redis tells their writes from the export's.
+
+Test: `test_repeated_command_keeps_the_writes_of_the_targets_clients`.
