@@ -210,9 +210,10 @@ def test_new_snapshot_replaces_the_keys_when_the_backlog_is_gone(
     assert count_snapshots(source) == 2
 
 
+@pytest.mark.parametrize("restarts_importer", [False, True])
 @pytest.mark.parametrize("loses_writes", [False, True])
 def test_failover_of_the_source_needs_a_snapshot_only_if_it_loses_imported_writes(
-    cluster, start_source, start_importer, loses_writes
+    cluster, start_source, start_importer, loses_writes, restarts_importer
 ):
     primary = start_source("--repl-ping-replica-period", 3600)  # A ping could be lost too.
     replica = start_source("--replicaof", "127.0.0.1", primary.port)
@@ -223,10 +224,17 @@ def test_failover_of_the_source_needs_a_snapshot_only_if_it_loses_imported_write
         connection.execute_pipeline([("INCR", "counter:1"), ("WAIT", 2, 0)])
     replica.execute_command("REPLICAOF", "NO", "ONE")
     if loses_writes:
+        client = cluster.create_client()
+        assert client.execute_command("GET", "lost") is None
         execute_commands(primary, [("INCR", "counter:1"), ("SET", "lost", 1)])
-        wait_until_applied(cluster, primary)
+        # The offset from which a restart continues usually does not include this write yet.
+        wait_until(lambda: client.execute_command("GET", "lost"), "it arrives", interval=0.001)
+    if restarts_importer:
+        importer.kill_importer()
     primary.kill_server()
     increment_counters(replica)
+    if restarts_importer:
+        importer.restart_importer()
     finish_and_compare(cluster, [importer], [replica])
     assert count_snapshots(replica) == loses_writes
 

@@ -464,6 +464,18 @@ def check_node_settings(build, settings, *extra_flags):
     return build.run_pinkv("node", "--check", *flags, *extra_flags, check=False)
 
 
+@pytest.mark.conda
+def test_import_uses_peer_credentials(secured_cluster, credentials, source, start_importer):
+    secret_file = credentials.get_secret_settings()["cluster-secret-file"]
+    flags = format_flags(credentials.get_tls_settings() | {"cluster-secret-file": secret_file})
+    source.execute_command("SET", "cart", 1)
+    importer = start_importer(secured_cluster, source, *flags)
+    wait_until(lambda: "1 following" in importer.read_log(), "the importer follows")
+    result = secured_cluster.run_admin_command("import", "finish", *flags)
+    assert "Imported 1 keys, and compared 1" in result.stdout
+    assert importer.wait_for_exit() == 0
+
+
 def test_backup_and_restore_need_peer_credentials(secured_cluster, credentials, tmp_path):
     backup = ["backup", "--output-dir", tmp_path / "backup"]
     restore = ["restore", "--input-dir", tmp_path / "backup", "--replace"]

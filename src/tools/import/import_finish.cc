@@ -18,6 +18,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kReportInterval = 1s;
 // Covers a failover of pinkv, and a snapshot that the source writes to its disk first.
 constexpr Duration kStallTimeout = 30s;
+// The same if no importer of the remaining shards reports at all.
+constexpr Duration kSilenceTimeout = 10s;
 // The source must run no write for at least this long.
 constexpr Duration kMinQuietDuration = 1s;
 constexpr Duration kSourceReplyTimeout = 5s;
@@ -78,7 +80,11 @@ class Finisher {
                             "{}. The importers have been stopped; start them again", *cause);
       }
     }
-    co_return {};
+    // An importer that attaches after this one must keep the keys too.
+    for (const SourcePrimary& primary : primaries_) {
+      CO_RETURN_IF_ERROR(SealShard(*writer, primary.shard.slots));
+    }
+    co_return co_await writer->Flush();
   }
 
   // Fails with kConflict after a write.
@@ -164,6 +170,8 @@ class Finisher {
   Task<Result<ImportStatus>> WaitForImporters() {
     MonotonicTime report_time = runtime_.Now() + kReportInterval;
     MonotonicTime advance_time = runtime_.Now();
+    MonotonicTime update_time = runtime_.Now();
+    std::vector<UnixMillis> previous_updates;
     for (std::string previous_state;; co_await runtime_.Sleep(kPollInterval)) {
       CO_ASSIGN_OR_RETURN(const FollowingStatus following, co_await FetchFollowingStatus(cluster_));
       CO_ASSIGN_OR_RETURN(ImportStatus status, SummarizeImport(following, runtime_.GetUnixTime()));
@@ -172,6 +180,7 @@ class Finisher {
       }
       std::optional<std::string> first_cause;
       std::string state;
+      std::vector<UnixMillis> updates;
       for (const SourcePrimary& primary : primaries_) {
         const auto found = status.shards.find(GetProgressSlot(primary.shard.slots));
         const auto progress =
@@ -182,6 +191,7 @@ class Finisher {
           co_return MakeError(ErrorCode::kConflict, "{}", *cause);
         if (!first_cause) first_cause = cause;
         if (!progress) continue;
+        updates.push_back(progress->update_time);
         const bool has_same_history =
             progress->replication_id == primary.replication.replication_id;
         state +=
@@ -190,9 +200,10 @@ class Finisher {
       }
       if (!first_cause) co_return status;
       if (std::exchange(previous_state, state) != state) advance_time = runtime_.Now();
-      if (runtime_.Now() - advance_time > kStallTimeout) {
+      if (std::exchange(previous_updates, updates) != updates) update_time = runtime_.Now();
+      if (runtime_.Now() > std::min(advance_time + kStallTimeout, update_time + kSilenceTimeout)) {
         co_return MakeError(ErrorCode::kConflict, "{}, without progress for {} s", *first_cause,
-                            kStallTimeout / 1s);
+                            (runtime_.Now() - advance_time) / 1s);
       }
       if (runtime_.Now() < report_time) continue;
       report_time = runtime_.Now() + kReportInterval;

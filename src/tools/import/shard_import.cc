@@ -91,6 +91,8 @@ void ShardImport::EstimateRemainingTime() {
   const WorkSample& oldest = work_samples_.front();
   progress.remaining_millis.reset();
   if (progress.phase == ImportPhase::kFollowing || work_done <= oldest.work_done) return;
+  // The transfer of a huge first value would look like a rate near zero.
+  if (is_loading && work_done < work_total / 1000) return;
   const double rate =
       static_cast<double>(work_done - oldest.work_done) / ToFractionalSeconds(now - oldest.time);
   progress.remaining_millis = static_cast<uint64_t>(

@@ -41,6 +41,8 @@ struct ShardProgress {
   UnixMillis update_time = 0;
   std::string error;
   bool has_failed = false;  // Otherwise the importer retries after `error`.
+  // `import finish` has accepted the keys, and may open the slots at any time. It stays set.
+  bool is_sealed = false;
 };
 
 struct ImportPosition {

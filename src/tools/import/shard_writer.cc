@@ -13,6 +13,18 @@ constexpr size_t kLoadedCommandsPerYield = 2048;
 
 }  // namespace
 
+Status SealShard(IngestWriter& writer, const SlotSet& slots) {
+  const SlotId slot = GetProgressSlot(slots);
+  ASSIGN_OR_RETURN(const auto position, DecodeImportPosition(writer.GetAttachedPosition(slot)));
+  ShardProgress progress = position.progress.value_or(ShardProgress{});
+  progress.is_sealed = true;
+  std::string encoded;
+  EncodeImportPosition(position.snapshot_id, position.offset, EncodeShardProgress(progress),
+                       encoded);
+  writer.EndTransaction(slot, encoded);
+  return {};
+}
+
 Result<std::optional<ShardProgress>> FindShardProgress(
     const SlotSet& slots, absl::FunctionRef<std::string_view(SlotId)> get_position) {
   ASSIGN_OR_RETURN(ImportPosition first,
@@ -46,11 +58,13 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::Create(Runtime& runtime,
     progress = *stored;
     progress.error.clear();
     progress.has_failed = false;
-    for (const SlotId slot : slots.ToVector()) {
-      ASSIGN_OR_RETURN(const ImportPosition position, DecodeImportPosition(get_position(slot)));
-      result->offsets_[slot.value] = position.offset;
-      result->snapshot_id_ = position.snapshot_id;
-    }
+  }
+  for (const SlotId slot : slots.ToVector()) {
+    ASSIGN_OR_RETURN(const ImportPosition position, DecodeImportPosition(get_position(slot)));
+    progress.is_sealed |= position.progress && position.progress->is_sealed;
+    if (!progress.is_loaded()) continue;
+    result->offsets_[slot.value] = position.offset;
+    result->snapshot_id_ = position.snapshot_id;
   }
   progress.layout_digest = layout_digest;
   progress.slot_count = slots.size();
@@ -61,7 +75,8 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::Create(Runtime& runtime,
 void ShardWriter::ResetProgress() {
   progress_ = {.layout_digest = progress_.layout_digest,
                .slot_count = progress_.slot_count,
-               .primary = progress_.primary};
+               .primary = progress_.primary,
+               .is_sealed = progress_.is_sealed};
   std::ranges::fill(offsets_, 0);
   marks_.clear();
 }
@@ -85,9 +100,14 @@ Task<Status> ShardWriter::CommitProgress() {
 }
 
 Task<Status> ShardWriter::BeginSnapshot() {
+  if (progress_.is_sealed) {
+    co_return MakeError(ErrorCode::kAlreadyExists,
+                        "it needs a new snapshot, but an `import finish` has accepted its keys. If "
+                        "that command has failed, run `pinkv import abort` and start again");
+  }
   snapshot_id_ = static_cast<uint32_t>(runtime_.GetRandom()) | 1;
   sorter_ = std::make_unique<SlotSorter>();
-  return ClearSlots(slots_, 0);
+  co_return co_await ClearSlots(slots_, 0);
 }
 
 Task<Status> ShardWriter::WaitForLoadCapacity() {

@@ -37,7 +37,7 @@ class ShardWriter {
   // Publishes, and waits until that and every earlier command is durable.
   Task<Status> CommitProgress();
 
-  // Deletes all keys. Progress that is not loaded must be committed before.
+  // Deletes all keys. Progress that is not loaded must be committed before. Fails once sealed.
   Task<Status> BeginSnapshot();
   // Buffers the command. Call WaitForLoadCapacity soon after HasLoadCapacity has become false.
   void LoadCommand(SlotId slot, Arguments arguments) { sorter_->AddCommand(slot, arguments); }
@@ -91,6 +91,9 @@ class ShardWriter {
   bool is_clearing_ = false;
   Notifier cleared_;
 };
+
+// Sets ShardProgress::is_sealed of a shard that has progress. The caller flushes `writer`.
+Status SealShard(IngestWriter& writer, const SlotSet& slots);
 
 // The progress that `slots` store, if all of them belong to its snapshot.
 Result<std::optional<ShardProgress>> FindShardProgress(

@@ -52,9 +52,11 @@ Task<Status> SnapshotLoader::CheckKeys() {
     is_checked_ = outcome == Outcome::kEnd;
     checked_.NotifyAll();
     if (is_checked_) progress.total_key_count = checker_.key_count();
-    const uint64_t bytes_per_key = checker_.checked_size() / (checker_.key_count() + 1);
-    progress.work_total =
-        std::max(file_.size(), is_complete_ ? 0 : bytes_per_key * progress.total_key_count);
+    const uint64_t remaining_key_count =
+        progress.total_key_count - std::min(checker_.key_count(), progress.total_key_count);
+    const uint64_t estimated_size =
+        checker_.checked_size() + remaining_key_count * checker_.GetTypicalKeyBytes();
+    progress.work_total = std::max(file_.size(), is_complete_ ? 0 : estimated_size);
     co_await (outcome == Outcome::kNeedsInput ? received_.Wait() : runtime_.Yield());
   }
   co_return {};

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kHeaderBytes = 9;
 constexpr uint16_t kMinVersion = 9;  // Redis 5 and 6.
 constexpr size_t kChecksumStepBytes = 64 * kKiB;
+constexpr size_t kMaxTypicalKeyBytes = 64 * kKiB;
 
 // A lower byte is the type of a value.
 enum RdbOpcode : uint8_t {
@@ -207,6 +208,8 @@ Result<bool> SnapshotReader::ConvertPart(Sink sink) {
   is_in_value_ = false;
   next_deadline_ = kNoExpiry;
   if (slot_) ++key_count_;
+  capped_key_bytes_ +=
+      std::min(reader_end_offset_ - reader_.remaining().size() - item_offset_, kMaxTypicalKeyBytes);
   if (key_problem_) problems_.Add(key_, *key_problem_);
   return true;
 }

@@ -41,6 +41,8 @@ class SnapshotReader {
   // It includes the parts of the current value.
   size_t GetOffset() const;
   uint64_t key_count() const { return key_count_; }
+  // Of the keys so far. One huge key has little effect on it.
+  uint64_t GetTypicalKeyBytes() const { return capped_key_bytes_ / (key_count_ + 1); }
   // The database that is selected when the replication stream continues.
   uint64_t stream_database() const { return stream_database_; }
 
@@ -74,6 +76,7 @@ class SnapshotReader {
   uint64_t database_ = 0;
   uint64_t stream_database_ = 0;
   uint64_t key_count_ = 0;
+  uint64_t capped_key_bytes_ = 0;
   KeyProblems problems_;
 
   UnixMillis next_deadline_ = kNoExpiry;

@@ -204,6 +204,21 @@ TEST_F(StreamApplierTest, OtherLayoutOrSlotOfAnotherSnapshotNeedsANewSnapshot) {
   EXPECT_FALSE(was_loaded_);
 }
 
+TEST_F(StreamApplierTest, SealedShardContinuesItsStreamButIsNeverCleared) {
+  StartImporter();
+  FakeIngestWriter finisher(stored_);
+  Unwrap(SealShard(finisher, GetKeySlots()));
+  Unwrap(runtime_->RunTask(finisher.Flush()));
+  StartImporter();
+  ApplyBytes("INCR a\r\n");
+  writer_->ResetProgress();
+  Unwrap(runtime_->RunTask(writer_->CommitProgress()));
+  const auto restarted = Unwrap(ShardWriter::Create(
+      *runtime_, std::make_unique<FakeIngestWriter>(stored_), GetKeySlots(), kLayoutDigest));
+  EXPECT_FALSE(runtime_->RunTask(restarted->BeginSnapshot()));
+  EXPECT_EQ(stored_[ComputeSlot("a")].commands, std::vector<std::string>{"INCR a"});
+}
+
 TEST(ReplicationInfoTest, PromotedReplicaMustHaveWhatAnySlotHasApplied) {
   const ReplicationInfo info{.replication_id = "new",
                              .previous_id = "old",
