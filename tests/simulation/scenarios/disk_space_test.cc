@@ -89,6 +89,7 @@ TEST(DiskSpaceScenario, PausedReplicaLosesItsLeaseBeforeAWriteIsRefused) {
 
 TEST(DiskSpaceScenario, WritesWaitForTheRevocationIfTheSpaceDisappearsAtOnce) {
   SmallDisks scenario("sudden loss of space", 1);
+  scenario.SetCapacity(2 * kCapacityBytes);  // No lease may be revoked before the loss.
   scenario.PauseReplica();
   scenario.ExpectOverwrites({0}, kLeasedBytes);
   for (SimulatedNode& node : scenario.nodes()) SmallDisks::LimitFreeSpace(node, 0);

@@ -328,6 +328,30 @@ TEST(UnreservedElectionScenario, OutdatedVoterOfAnUnpublishedEpochStillCountsFor
   EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), std::to_string(60 * kKiB));
 }
 
+// Bug 380: the closed copy's log has the record of an epoch whose primary has lost its disk.
+TEST(UnreservedElectionScenario, OutdatedVoterIsSucceededAfterTheLossOfAnUnpublishedPrimary) {
+  ClusterOptions options{.node_count = 3, .shard_count = 1};
+  options.node.lease_cap_bytes = 64 * kKiB;
+  Scenario scenario("succession after an unpublished primary", options);
+  SimulatedNode& outdated = scenario.GetPrimaryNode(kShard);
+  scenario.metadata().SetAvailable(false);
+  scenario.InjectFault(FaultKind::kPause, outdated, 2s);
+  SimulatedNode* primary = nullptr;
+  scenario.RunUntilProbe("failover.serving", [&](SimulatedNode& node) { primary = &node; });
+  scenario.RunFor(4s);
+  outdated.Crash();
+  for (int index = 0; index < 20; ++index) {
+    scenario.RunFor(300ms);
+    scenario.CallCopy(*primary, kShard, {"SET", "key", std::string(60 * kKiB, 'x')});
+  }
+  scenario.InjectFault(FaultKind::kEmptyDisk, *primary, 0s);
+  outdated.Start();
+  scenario.metadata().SetAvailable(true);
+  scenario.HealAndCheckConvergence();
+  EXPECT_EQ(scenario.GetProbeCount("membership.succeeded"), 1);
+  EXPECT_EQ(scenario.CallPrimary({"STRLEN", "key"}), std::to_string(60 * kKiB));
+}
+
 TEST(UnreservedElectionScenario, SuccessorThatAloneLacksEtcdHandsOver) {
   OutageScenario scenario("successor without etcd");
   scenario.InjectFault(FaultKind::kPowerLoss, *scenario.first_primary, 1h);
