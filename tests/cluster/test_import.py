@@ -451,3 +451,27 @@ def test_second_importer_of_a_part_replaces_the_first(cluster, source, start_imp
         time.sleep(0.05)
     assert "another importer" in read_error(first)
     finish_and_compare(cluster, [second], [source])
+
+
+def test_atomic_slot_migration_of_valkey_is_a_resharding_too(cluster, start_importer, tmp_path):
+    with run_valkey_cluster(tmp_path, replica_count=0) as servers:
+        execute_commands(servers[0], [("INCR", f"{{b}}{index}") for index in range(20)])
+        importer = start_importer(cluster, servers[0])
+        importer.wait_for_state()
+        slot, node_id = compute_slot("{b}"), servers[1].execute_command("CLUSTER", "MYID")
+        servers[0].execute_command(
+            "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE", node_id
+        )
+        assert "the source is being resharded" in read_error(importer)
+
+        def has_moved(server):
+            return [slot, slot] in (
+                entry[:2] for entry in server.execute_command("CLUSTER", "SLOTS")
+            )
+
+        wait_until(lambda: all(map(has_moved, servers)), "every server knows the new owner")
+        wait_until(lambda: servers[0].execute_command("DBSIZE") == 0, "the old keys are gone")
+        servers[1].execute_command("INCR", "{b}0")
+        importer.restart_importer()
+        importer.wait_for_state()
+        finish_and_compare(cluster, [importer], servers)
