@@ -45,7 +45,7 @@ Redis hides a key on a replica once its deadline has passed, and keeps it for th
 the first plan here too. But pinkv promises that an expired key never reappears, and the stream may
 renew it. So reads see such keys, and the slot's time for expiry is simply 1: only the anchors of
 spilled collections, whose deadline is 1, go. Relative deadlines and stream times still use the
-clock. Floors are kept, and take effect when the slot opens.
+clock. Floors take effect when the slot opens, which was [bug 379](bug-379-clock-correction-expires-imported-keys.md).
 
 ## The snapshot: files or batches
 

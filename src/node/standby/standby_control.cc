@@ -110,6 +110,24 @@ Task<Status> CheckBeforeMark(const ClusterAccess& cluster, archive::Archive& sou
   co_return {};
 }
 
+Task<Result<StandbyStatus>> WaitForArchiveEnd(const ClusterAccess& cluster,
+                                              archive::Archive& source,
+                                              const PromotionOptions& options) {
+  CO_ASSIGN_OR_RETURN(const LogEnds ends, co_await FetchLogEnds(source));
+  const auto has_reached = [&](const StandbyStatus& status) { return HasReached(status, ends); };
+  // The target of a handoff has more log.
+  const auto is_decided = [&](const StandbyStatus& status) {
+    return !status.awaits_handoff || !has_reached(status);
+  };
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await WaitForStatus(cluster, options, kNoDeadline, has_reached));
+    CO_ASSIGN_OR_RETURN(const StandbyStatus status,
+                        co_await WaitForStatus(
+                            cluster, options, cluster.runtime.Now() + kHandoffTimeout, is_decided));
+    if (has_reached(status)) co_return status;
+  }
+}
+
 // Fails with kConflict if the mark is another standby's.
 Task<Result<bool>> HasOwnMark(archive::Archive& source, uint64_t cluster_id) {
   CO_ASSIGN_OR_RETURN(const auto mark, co_await FindPromotionMark(source));
@@ -204,12 +222,7 @@ Task<Result<StandbyStatus>> PromoteStandby(const ClusterAccess& cluster, archive
       StandbyStatus status,
       co_await WaitForStatus(cluster, options, runtime.Now() + timeout, is_complete));
   if (!is_complete(status)) {
-    CO_ASSIGN_OR_RETURN(const LogEnds ends, co_await FetchLogEnds(source));
-    const auto has_reached = [&](const StandbyStatus& next) { return HasReached(next, ends); };
-    CO_RETURN_IF_ERROR(co_await WaitForStatus(
-        cluster, options, runtime.Now() + kHandoffTimeout,
-        [&](const StandbyStatus& next) { return has_reached(next) && !next.awaits_handoff; }));
-    CO_ASSIGN_OR_RETURN(status, co_await WaitForStatus(cluster, options, kNoDeadline, has_reached));
+    CO_ASSIGN_OR_RETURN(status, co_await WaitForArchiveEnd(cluster, source, options));
   }
   CO_RETURN_IF_ERROR(co_await FinishFollowing(cluster, SourceKind::kStandby));
   co_return status;

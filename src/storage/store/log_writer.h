@@ -6,7 +6,7 @@
 //   - Before a batch's time reaches the deadline of a key that a running write may extend, the log
 //     has an PendingExpiryUpdate for it. Without format level 3 that transaction is aborted
 //     instead.
-//   - The time goes back only together with an ExpiryWatermark on every slot.
+//   - The time goes back only together with an ExpiryWatermark on every slot that expires keys.
 //   - From the append of a ShardChange to its application, the slots that it invalidates are held.
 #pragma once
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "base/slot_ranges.h"
 #include "storage/store/log_writer.h"
 
 namespace pinkv {
@@ -116,7 +117,11 @@ void LogWriter::ResetTime(UnixMillis time) {
              core_.options.directory, time_, time);
   SealBatch();
   // Slots that were handed off get the floor too: their new owner may yet ask for it.
-  expiry_state_.AddFloor(SlotSet::All(), time_);
+  // Nothing has expired in a slot that follows a source, but a held one may be about to open.
+  const SlotSet slots = FilterSlots(SlotSet::All(), [&](SlotId slot) {
+    return !core_.sources.IsFollowing(slot) || core_.slots.GetAccess(slot) != SlotAccess::kOwned;
+  });
+  if (!slots.empty()) expiry_state_.AddFloor(slots, time_);
   expiry_state_.holds.clear();
   time_ = time;
   AppendControlRecord({.expiry = ExpiryChange{expiry_state_, /*resets_time=*/true}});

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "node/admin/admin_client.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/clock_scenario.h"
 #include "tools/backup/cluster_flush.h"
 #include "tools/ingest/following.h"
 #include "tools/ingest/ingest_writer.h"
@@ -151,6 +151,22 @@ TEST(FollowingScenario, PassedDeadlinesStayUntilTheFinishAndCanBeRenewed) {
   EXPECT_EQ(scenario.CallOwner({"HLEN", hash}), "1");
   scenario.RunFor(2s);
   EXPECT_EQ(scenario.FetchStatus().key_count, 2);
+}
+
+TEST(FollowingScenario, CorrectedClockExpiresNothing) {
+  FollowingRun scenario("clock");
+  const std::string key = scenario.MakeKey("k");
+  const auto writer = scenario.BeginAndAttach();
+  ASSERT_TRUE(scenario.Apply(*writer, {{"SET", key, "1", "EX", "600"}}));
+  for (const Duration step : {1h, -1h}) {
+    for (SimulatedNode& node : scenario.nodes()) node.machine().JumpWallClock(step);
+    scenario.RunFor(kStepAcceptanceDelay + 5s);
+    ASSERT_TRUE(scenario.Apply(*writer, {{"INCR", scenario.MakeKey("counter")}}));
+  }
+  EXPECT_GT(scenario.GetProbeCount("store.time_reset"), 0);
+  ASSERT_TRUE(scenario.Finish());
+  scenario.RunFor(2s);
+  EXPECT_EQ(scenario.CallKeyOwner({"GET", key}), "1");
 }
 
 TEST(FollowingScenario, BeginNeedsAnEmptyCluster) {

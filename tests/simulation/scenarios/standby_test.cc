@@ -218,6 +218,25 @@ class TwoRegions {
     RunFor(random.DrawDuration(0s, 2s));
   }
 
+  // The other copies of the slot's shard lose their disks. `survivor` is down.
+  void RecoverFrom(Scenario& cluster, const SimulatedNode& survivor) {
+    const ShardId shard = GetOwner(cluster);
+    std::vector<SimulatedNode*> lost_nodes;
+    for (SimulatedNode& node : cluster.nodes()) {
+      node.machine().SetTurnObserver([] {});
+      if (&node != &survivor && node.FindCopy(shard)) lost_nodes.push_back(&node);
+    }
+    for (SimulatedNode* node : lost_nodes) {
+      node->Crash();
+      node->disk().Wipe();
+      node->Start();
+    }
+    cluster.GetNode(survivor.name()).Start();
+    RunFor(5s);
+    cluster.RecoverShard(shard);
+    RunFor(30s);
+  }
+
  private:
   Task<Result<std::unique_ptr<archive::Archive>>> OpenArchive() {
     return archive::Archive::Open(standby().client_machine(),
@@ -335,23 +354,82 @@ TEST(StandbyScenario, DropsTheWritesThatARecoveryOfTheSourceAbandons) {
   regions.WaitUntilCaughtUp();
   ASSERT_EQ(regions.standby().CallPrimary({"GET", key}), "\"101\"");
 
-  std::vector<SimulatedNode*> lost_nodes;
-  for (SimulatedNode& node : source.nodes()) {
-    node.machine().SetTurnObserver([] {});
-    if (&node != &survivor && node.FindCopy(source.source_shard())) lost_nodes.push_back(&node);
-  }
-  for (SimulatedNode* node : lost_nodes) node->Crash();
-  for (SimulatedNode* node : lost_nodes) {
-    node->disk().Wipe();
-    node->Start();
-  }
-  source.GetNode(survivor.name()).Start();
-  regions.RunFor(5s);
-  source.RecoverShard(source.source_shard());
-  regions.RunFor(30s);
+  regions.RecoverFrom(source, survivor);
   ASSERT_EQ(source.CallPrimary({"INCR", key}), "2");
   regions.RunFor(10s);
   EXPECT_EQ(regions.standby().CallPrimary({"GET", key}), "\"2\"");
+}
+
+TEST(StandbyScenario, RepeatsTheWritesThatItsOwnRecoveryAbandons) {
+  TwoRegions regions("own recovery");
+  Scenario& standby = regions.standby();
+  const std::string key = regions.MakeKey("list");
+  regions.source().CallPrimary({"RPUSH", key, "first"});
+  regions.StartAndLoad();
+  const ShardRecord& shard = standby.GetShard(regions.GetOwner(standby));
+  SimulatedNode& survivor =
+      standby.GetNode(shard.members[shard.members.front().copy == shard.primary ? 1 : 0].node);
+  survivor.Crash();
+  regions.source().CallPrimary({"ZINCRBY", regions.MakeKey("board"), "1", "new"});
+  regions.source().CallPrimary({"RPUSH", key, "second"});
+  regions.RunFor(4s);
+  ASSERT_EQ(standby.CallPrimary({"LLEN", key}), "2");
+  regions.RecoverFrom(standby, survivor);
+  regions.RunFor(10s);
+  EXPECT_EQ(standby.CallPrimary({"LLEN", key}), "2");
+  EXPECT_EQ(standby.CallPrimary({"ZCARD", regions.MakeKey("board")}), "501");
+  EXPECT_THAT(standby.CallPrimary({"DEL", key}), HasSubstr("READONLY"));
+}
+
+TEST(StandbyScenario, FollowsWhileBothClustersChangeTheirShards) {
+  TwoRegions regions("resizes");
+  regions.source().StartLoad();
+  ASSERT_EQ(DescribeResult(regions.Run(regions.StartStandby())), "OK");
+  for (const Words& command : {Words{"add-shard"}, Words{"remove-shard", "0"}}) {
+    regions.standby().RunAdminCommand(command);
+    regions.source().RunAdminCommand(command);
+    for (int step = 0; step < 4 || !regions.source().IsSettled() || !regions.standby().IsSettled();
+         ++step) {
+      ASSERT_LT(step, 400);
+      regions.RunFor(500ms);
+    }
+  }
+  regions.source().StopClients();
+  regions.ExpectEqualKeys();
+  EXPECT_EQ(regions.standby().GetProbeCount("standby.slots_outdated"), 0);
+}
+
+TEST(StandbyScenario, PromotionOfALaggingStandbyFollowsEveryHandoff) {
+  TwoRegions regions("lagging");
+  Scenario& source = regions.source();
+  Scenario& standby = regions.standby();
+  const std::string key = regions.MakeKey("counter");
+  regions.StartAndLoad();
+  for (SimulatedNode& node : standby.nodes()) node.Crash();
+  for (uint32_t index = 1; index <= 6; ++index) {
+    source.RunAdminCommand({"migrate", std::to_string(source.slot().value),
+                            std::to_string((source.source_shard().value + index) % 2)});
+    regions.RunFor(2s);
+    ASSERT_EQ(source.CallPrimary({"INCR", key}), std::to_string(index));
+  }
+  regions.RunFor(3s);
+  regions.DestroySource();
+  source.bucket().faults.max_latency = 400ms;
+  for (SimulatedNode& node : standby.nodes()) node.Start();
+  ASSERT_EQ(DescribeResult(regions.Run(regions.Promote({.waits = true}))), "OK");
+  EXPECT_EQ(standby.CallPrimary({"INCR", key}), "7");
+}
+
+TEST(StandbyScenario, RestoreOfItsBackupIsAnOrdinaryCluster) {
+  TwoRegions regions("backup");
+  regions.StartAndLoad();
+  ArchiveClient client(regions.standby(), {"s3://backups"});
+  BackupProgress progress;
+  ASSERT_EQ(DescribeResult(regions.Run(client.CreateBackup(progress, 1))), "OK");
+  EXPECT_THAT(DescribeResult(client.Restore({})), HasSubstr("the cluster is a standby"));
+  Scenario restored("restored", {.node_count = 3, .bucket = regions.source().options().bucket});
+  ASSERT_EQ(DescribeResult(ArchiveClient(restored, {"s3://backups"}).Restore({})), "OK");
+  EXPECT_EQ(restored.CallPrimary({"ZREM", regions.MakeKey("board"), "0"}), "1");
 }
 
 TEST(StandbyScenario, LoadsAgainAfterRetentionHasDeletedItsLog) {
