@@ -24,8 +24,8 @@ const SourceSession* SourceTable::FindSession(SlotId slot) const {
 }
 
 const SlotPosition* SourceTable::FindPosition(SlotId slot) const {
-  const auto entry = positions_.find(slot);
-  return entry != positions_.end() ? &entry->second : nullptr;
+  if (!IsFollowing(slot) || entries_[slot.value].applied.sequence == 0) return nullptr;
+  return &entries_[slot.value].applied;
 }
 
 Status SourceTable::CheckNotFollowing(const SlotSet& slots) const {
@@ -38,7 +38,7 @@ Status SourceTable::CheckNotFollowing(const SlotSet& slots) const {
 }
 
 Status SourceTable::CheckLoaded(SlotId slot) const {
-  if (!IsFollowing(slot) || positions_.contains(slot) ||
+  if (!IsFollowing(slot) || FindPosition(slot) != nullptr ||
       FindSession(slot)->kind != SourceKind::kStandby) {
     return {};
   }
@@ -53,8 +53,9 @@ std::optional<SourceState> SourceTable::ExportSlots(const SlotSet& slots) const 
     }
   }
   if (state.sessions.empty()) return std::nullopt;
-  for (const auto& [slot, position] : positions_) {
-    if (slots.Contains(slot)) state.positions.push_back(position);
+  if (entries_.empty()) return state;
+  for (const SlotId slot : slots.ToVector()) {
+    if (const SlotPosition* position = FindPosition(slot)) state.positions.push_back(*position);
   }
   return state;
 }
@@ -86,22 +87,20 @@ void SourceTable::ApplyChange(const SourceChange& change) {
 
 void SourceTable::ApplyPosition(SlotId slot, uint64_t sequence, std::string_view position) {
   if (!IsFollowing(slot)) return;
-  SlotPosition& entry = positions_[slot];
-  entry.slot = slot;
-  entry.sequence = sequence;
-  if (!position.empty()) entry.position = position;
-  const auto pending = pending_sequences_.find(slot);
-  if (pending != pending_sequences_.end() && pending->second == sequence) {
-    pending_sequences_.erase(pending);
-  }
+  SlotPosition& applied = entries_[slot.value].applied;
+  applied.slot = slot;
+  applied.sequence = sequence;
+  if (!position.empty()) applied.position = position;
 }
 
 uint64_t SourceTable::GetNewestSequence(SlotId slot) const {
-  if (const auto pending = pending_sequences_.find(slot); pending != pending_sequences_.end()) {
-    return pending->second;
-  }
-  const SlotPosition* applied = FindPosition(slot);
-  return applied != nullptr ? applied->sequence : 0;
+  if (!IsFollowing(slot)) return 0;
+  const Entry& entry = entries_[slot.value];
+  return std::max(entry.applied.sequence, entry.pending_sequence);
+}
+
+void SourceTable::ClearPendingSequences() {
+  for (Entry& entry : entries_) entry.pending_sequence = 0;
 }
 
 void SourceTable::SetSession(const SlotSet& slots, const SourceSession* session) {
@@ -115,13 +114,13 @@ void SourceTable::SetSession(const SlotSet& slots, const SourceSession* session)
   std::erase_if(sessions_, [](const SessionSlots& entry) { return entry.slots.empty(); });
   const bool is_following = session != nullptr && session->state == SessionState::kFollowing;
   for (const SlotId slot : slots.ToVector()) is_following_[slot.value] = is_following;
-  has_following_slots_ = is_following_.any();
+  entries_.resize(is_following_.any() ? kSlotCount : 0);
+  entries_.shrink_to_fit();
 }
 
 void SourceTable::ErasePositions(const SlotSet& slots) {
-  for (const SlotRange range : slots.ranges()) {
-    positions_.erase(positions_.lower_bound(range.first), positions_.upper_bound(range.last));
-  }
+  if (entries_.empty()) return;
+  for (const SlotId slot : slots.ToVector()) entries_[slot.value] = {};
 }
 
 }  // namespace pinkv

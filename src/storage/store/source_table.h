@@ -5,9 +5,9 @@
 #pragma once
 
 #include <bitset>
-#include <map>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "storage/store/source_state.h"
@@ -21,7 +21,7 @@ class SourceTable {
  public:
   // ---- The state as of the applied log
 
-  bool IsFollowing(SlotId slot) const { return has_following_slots_ && is_following_[slot.value]; }
+  bool IsFollowing(SlotId slot) const { return !entries_.empty() && is_following_[slot.value]; }
   const std::vector<SessionSlots>& sessions() const { return sessions_; }
   // Null if there is none. Both are valid until the log is next applied.
   const SourceSession* FindSession(SlotId slot) const;
@@ -44,18 +44,24 @@ class SourceTable {
 
   // Includes the transactions that are not applied yet.
   uint64_t GetNewestSequence(SlotId slot) const;
-  void SetPendingSequence(SlotId slot, uint64_t sequence) { pending_sequences_[slot] = sequence; }
-  void ClearPendingSequences() { pending_sequences_.clear(); }
+  // Requires a slot that follows.
+  void SetPendingSequence(SlotId slot, uint64_t sequence) {
+    entries_.at(slot.value).pending_sequence = sequence;
+  }
+  void ClearPendingSequences();
 
  private:
+  struct Entry {
+    SlotPosition applied;  // Its sequence is 0 if there is none.
+    uint64_t pending_sequence = 0;
+  };
+
   // Null removes the session of `slots`.
   void SetSession(const SlotSet& slots, const SourceSession* session);
   void ErasePositions(const SlotSet& slots);
 
-  bool has_following_slots_ = false;
   std::vector<SessionSlots> sessions_;
-  std::map<SlotId, SlotPosition> positions_;
-  std::map<SlotId, uint64_t> pending_sequences_;
+  std::vector<Entry> entries_;  // By slot. Empty unless some slot follows.
   std::bitset<kSlotCount> is_following_;
 };
 
