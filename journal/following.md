@@ -54,10 +54,16 @@ sort by slot, scratch space for a whole shard, and a second encoder for every ty
 ordinary commands need none of that, and a collection in pieces is only more commands. Files were to
 be built only if batches missed 500,000 keys/s, so they were not measured.
 
+Five million keys of 100 bytes from one Valkey, in random slot order, went into three shards at 559,000,
+482,000, 554,000 and 253,000 keys/s. The machine's load average was 60 to 76 on 32 cores. The importer
+used 1.7 to 2.1 µs per key on its one thread, so it was the limit. The three copies together used 6.9 µs
+while the positions were in two maps, and 5.4 to 6.3 µs with an array.
+
 ## The cost without an import
 
 A transaction reads one flag at its start, and tests its copy at the first write and for each key
-with a deadline. The applier has one more record type to dispatch.
+with a deadline. The applier has one more record type to dispatch. That is too little for a
+measurement of CPU time to show, and no instruction counter was available.
 
 ## What the tests showed
 

@@ -20,7 +20,7 @@ using following::ApplyRequest;
 using following::SessionAction;
 
 constexpr uint64_t kMaxBufferedBytes = 32 * kMiB;
-// Both are exceeded by at most one transaction or one batch.
+// A batch exceeds it by at most one transaction, and a request only with a single batch.
 constexpr size_t kMaxBatchBytes = 512 * kKiB;
 constexpr size_t kMaxRequestBytes = 512 * kKiB;
 // One request executes while the others travel or commit.
@@ -261,13 +261,14 @@ class PeerIngestWriter final : public IngestWriter {
 
   ApplyRequest TakeBatches(ShardQueue& shard) {
     ApplyRequest request{.follower_id = session_.follower_id};
-    for (size_t size_bytes = 0; !shard.slots.empty() && size_bytes < kMaxRequestBytes;) {
+    for (size_t size_bytes = 0; !shard.slots.empty(); shard.slots.pop_front()) {
       const SlotId slot = shard.slots.front();
-      shard.slots.pop_front();
       SlotQueue& queue = queues_[slot.value];
       if (queue.sealed.empty()) queue.SealOpenBatch();
-      request.batches.push_back({slot, queue.committed_sequence + 1, queue.sealed.front().bytes});
+      // The full batch of a huge collection thus neither waits for other slots nor delays them.
       size_bytes += queue.sealed.front().bytes.size();
+      if (size_bytes > kMaxRequestBytes && !request.batches.empty()) break;
+      request.batches.push_back({slot, queue.committed_sequence + 1, queue.sealed.front().bytes});
     }
     return request;
   }
