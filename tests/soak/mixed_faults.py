@@ -1,4 +1,4 @@
-"""Records a history during every kind of fault, with moves, backups and the archive running.
+"""Records a history during every kind of fault, with moves, backups and a standby running.
 
 Exits with 1 if the history has a violation, a node crashes, or the cluster does not recover.
 """
@@ -19,7 +19,7 @@ from history.backup import BackupTarget
 from history.checker import FULL_DISK_ERROR, check_history
 from history.feed_check import check_feed
 from history.mover import MOVE_KINDS
-from history.operation import ACKNOWLEDGED, load_operations
+from history.operation import ACKNOWLEDGED, Operation, load_operations
 from history.recorder import Recorder
 from multi_host_cluster import BUILD_DIRECTORY, MIB, START_TIME, log_message, wait_until
 
@@ -192,7 +192,15 @@ def inject_faults(cluster, options):
                 raise RuntimeError("\n".join(crashes))
 
 
-def run_check(cluster, scratch_cluster, options):
+def promote_standby(standby, recorder):
+    """The standby must then have every write so far."""
+    start_ns = time.monotonic_ns()
+    print(standby.run_admin_command("standby", "promote", "--force", "--wait").stdout)
+    promotion = Operation("promotion", "", None, None, ACKNOWLEDGED, start_ns, time.monotonic_ns())
+    recorder.read_restored_cluster(standby.get_seeds(), "standby", promotion)
+
+
+def run_check(cluster, scratch_cluster, standby, options):
     """Returns the problems that it finds."""
     build, seeds = scratch_cluster.build, cluster.get_seeds()
     # The checker accepts only the recorder's migrations.
@@ -201,6 +209,7 @@ def run_check(cluster, scratch_cluster, options):
     archive_url = (cluster.directory / "archive").as_uri()
     archive_flags = ("--url", archive_url, "--snapshot-interval", "1m", "--wait")
     cluster.run_admin_command("archive", "start", *archive_flags)
+    standby.run_admin_command("standby", "start", "--url", archive_url, "--wait")
     flags = ("--seed", ",".join(seeds), *LOAD_FLAGS, "--random-seed", options.seed)
     target = BackupTarget(
         build, cluster.directory / "backup", scratch_cluster.get_seeds(), archive_url
@@ -220,8 +229,8 @@ def run_check(cluster, scratch_cluster, options):
         recorder.finish_recording()
         wait_until(lambda: is_settled(cluster), "the cluster has settled", RECOVERY_TIMEOUT_SECONDS)
         load_report = load.stop_load(check=False)
+        promote_standby(standby, recorder)
     report = check_history(directory, has_full_disks="full_disk" in options.faults)
-    cluster.run_admin_command("archive", "stop")
     print(build.run_pinkv("archive", "status", "--url", archive_url).stdout)
     feed = build.run_pinkv("changes", "--url", archive_url, "--match", "{history:*").stdout
     report.operation_counts["lines of the feed"] = feed.count("\n")
@@ -254,10 +263,11 @@ def main():
     run_command("ip", "link", "set", "lo", "up")
     with (
         LocalCluster(Build(BUILD_DIRECTORY), shard_count=1, spare_node_count=0) as scratch_cluster,
+        LocalCluster(Build(BUILD_DIRECTORY), shard_count=2, spare_node_count=0) as standby,
         FaultyCluster(node_count=5, shard_count=3, node_flags=NODE_FLAGS) as cluster,
     ):
         try:
-            problems = run_check(cluster, scratch_cluster, options)
+            problems = run_check(cluster, scratch_cluster, standby, options)
         except TimeoutError as error:
             error.add_note(cluster.run_admin_command("status", "--all", check=False).stdout)
             raise

@@ -211,16 +211,15 @@ class Recorder:
                     backup = target.back_up_and_restore(self._seeds, slots)
                 session.writer.append_operation(MOVES_OBJECT, backup)
                 if backup.outcome == ACKNOWLEDGED:
-                    self._read_restored_backup(target, next(names), backup)
+                    self.read_restored_cluster(target.restore_seeds, next(names), backup)
                     self._move_times_ns[index] = backup.start_ns
                 time.sleep(_BACKUP_INTERVAL_SECONDS)
 
-    def _read_restored_backup(self, target: BackupTarget, name: str, backup: Operation) -> None:
+    def read_restored_cluster(self, seeds: Sequence[str], name: str, backup: Operation) -> None:
+        """Records the objects in another cluster as reads that lasted as long as `backup`."""
         generator = random.Random(name)
         with (
-            closing(
-                RoutingClient(target.restore_seeds, generator, max(_CLIENT_TIMEOUTS_SECONDS))
-            ) as client,
+            closing(RoutingClient(seeds, generator, max(_CLIENT_TIMEOUTS_SECONDS))) as client,
             closing(BackupReadWriter(self.directory, name, backup)) as writer,
         ):
             for workload in self._create_workloads(Session(name, client, generator, writer)):
