@@ -1,5 +1,6 @@
 """The runbook of docs/standby.md: losing a region, and returning to it."""
 
+import itertools
 import json
 import threading
 import time
@@ -7,6 +8,7 @@ from urllib.request import urlopen
 
 from harness import wait_until
 from harness.resp import ReplyError
+from key_states import assert_equal_keys, read_pinkv_keys
 from test_backup import assert_data, write_data
 
 
@@ -31,6 +33,49 @@ def refuses_writes(cluster):
     except ReplyError as error:
         return error.code == "READONLY"
     return False
+
+
+def test_planned_switch_waits_for_outdated_slots(start_cluster, tmp_path):
+    url = ("--url", f"file://{tmp_path}/east")
+    east, west = start_cluster(shard_count=1), start_cluster(shard_count=1)
+    east.run_admin_command("archive", "start", "--wait", *url)
+    west.run_admin_command("standby", "start", "--wait", *url)
+    call(east, "SET", "b", "in the backup")
+    east.run_admin_command("backup", "--output-dir", tmp_path / "backup")
+    # The log goes on, but the next snapshot cannot create its directory.
+    obstacle = tmp_path / f"east/shards/0/files/{2:012}"
+    obstacle.parent.mkdir(exist_ok=True)
+    obstacle.touch()
+    restore_flags = ("--input-dir", tmp_path / "backup", "--slots", "0-9000", "--replace")
+    east.run_admin_command("restore", *restore_flags)
+    call(east, "SET", "b", "after the restore")
+    wait_until(lambda: get_standby_status(west)["outdated_slots"], "it has seen the restore")
+    assert "outdated slots 0-9000" in get_error(west, "standby", "promote", "--force")
+    assert not refuses_writes(east)
+    obstacle.unlink()
+    west.run_admin_command("standby", "promote", "--force", "--wait")
+    assert call(west, "GET", "b") == b"after the restore"
+
+
+def test_follows_the_archive_of_another_standby(start_cluster, tmp_path):
+    clusters = [start_cluster(shard_count=1) for _ in range(3)]
+    for index, (source, standby) in enumerate(itertools.pairwise(clusters)):
+        url = ("--url", f"file://{tmp_path}/{index}")
+        source.run_admin_command("archive", "start", "--wait", *url)
+        standby.run_admin_command("standby", "start", "--wait", *url)
+    first, _, last = clusters
+    with first.connect_to_primary("{a}") as connection:
+        for index in range(10):
+            commands = [
+                ("SADD", f"{{a}}set{index}", *range(index, 3000)),
+                ("RPUSH", f"{{a}}list{index}", *range(index, 3000)),
+            ]
+            connection.execute_pipeline([["MULTI"], *commands, ["EXEC"]])
+        connection.execute_command("SET", "{a}last", 1)
+    wait_until(lambda: call(last, "EXISTS", "{a}last"), "the last write has arrived")
+    assert_equal_keys(read_pinkv_keys(last), read_pinkv_keys(first))
+    # A load would hide a wrong write.
+    assert not any("must load slots" in last.read_log(name) for name in last.node_names)
 
 
 def test_loses_a_region_and_returns_to_it(build, start_cluster, tmp_path):

@@ -210,7 +210,7 @@ class FollowerRun {
     if (slots.empty()) co_return {};
     LogWarning("{}: the standby must load slots {} again: {}", context_.copy.GetName(),
                slots.ToString(), cause);
-    EventEncoder positions(nullptr);
+    EventEncoder positions(archive_id_, nullptr);
     std::optional<UnixMillis> min_time;
     for (const SlotId slot : slots.ToVector()) {
       StandbyPosition position = FindStandbyPosition(store_, slot).value_or(StandbyPosition{});
@@ -269,13 +269,14 @@ class FollowerRun {
   Runtime& runtime_;
   Store& store_;
   int& unreadable_run_count_;
+  const uint64_t archive_id_ = context_.archive.root().archive_id;
   const uint64_t load_count_ = context_.load_count;
   const uint64_t ownership_version_ = store_.ownership_version();
   const SlotSet lost_slots_ = store_.lost_slots();
   const SlotSet slots_ = GetStandbySlots(store_);
 
   changes::LogFollower follower_{context_.archive, changes::LogFollower::Extent::kEndless};
-  EventEncoder encoder_{[this] { return ApplyFills(); }};
+  EventEncoder encoder_{archive_id_, [this] { return ApplyFills(); }};
   SlotSet unloaded_slots_;
   SlotSet outdated_slots_;
   SlotSet failed_slots_;  // Outdated ones that `follower_` still has.

@@ -57,7 +57,8 @@ void EventEncoder::AddFill(OpenSlot& open, changes::Change change) {
   std::string commands;
   std::string& name = open.temporary_names[std::string(change.key)];
   if (change.operation == changes::Operation::kCreate) {
-    name = fmt::format("pinkv-standby:{{{}}}:{}", GetHashTag(change.slot), open.creation_count++);
+    name = fmt::format("pinkv-standby:{{{}}}:{:x}:{}", GetHashTag(change.slot), archive_id_,
+                       open.creation_count++);
     AppendWords(commands, {"DEL", name});
     AppendWords(open.commands, {"RENAME", name, change.key});
     AppendWords(open.commands, {"PERSIST", change.key});

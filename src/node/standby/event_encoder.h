@@ -19,8 +19,8 @@ class EventEncoder final : public changes::ChangeSink {
   using Batches = std::map<SlotId, std::string>;
 
   // `apply_batches` is called during an event if its fills are large. It calls TakeBatches.
-  explicit EventEncoder(std::function<Task<Status>()> apply_batches)
-      : apply_batches_(std::move(apply_batches)) {}
+  EventEncoder(uint64_t archive_id, std::function<Task<Status>()> apply_batches)
+      : archive_id_(archive_id), apply_batches_(std::move(apply_batches)) {}
 
   void AddChange(const changes::Change& change) override;
   Task<Status> WaitForCapacity() override;
@@ -45,6 +45,8 @@ class EventEncoder final : public changes::ChangeSink {
   void AddFill(OpenSlot& open, changes::Change change);
   void AddTransaction(SlotId slot, std::string_view commands, std::string_view position);
 
+  // Part of each temporary name. The source may be a standby too, whose log has its own.
+  const uint64_t archive_id_;
   std::function<Task<Status>()> apply_batches_;
   std::map<SlotId, OpenSlot> open_slots_;
   Batches batches_;

@@ -59,14 +59,19 @@ bool HasReached(const StandbyStatus& status, const LogEnds& ends) {
          });
 }
 
+std::string DescribeLag(const StandbyStatus& status) {
+  if (status.state == State::kLoading) {
+    return fmt::format("has yet to load {} slots", status.unloaded_slots.size());
+  }
+  if (status.outdated_slots.empty()) return "has not reached the end of the archive";
+  return fmt::format("has outdated slots {}", status.outdated_slots.ToString());
+}
+
 std::unexpected<Error> MakeBehindError(const StandbyStatus& status) {
   return MakeError(
       ErrorCode::kTimeout,
       "the standby {}{}{}\nRepeat the command with --wait to promote it once it has caught up.",
-      status.state == State::kLoading
-          ? fmt::format("has yet to load {} slots", status.unloaded_slots.size())
-          : "has not reached the end of the archive",
-      status.delays.empty() ? "" : ": ", fmt::join(status.delays, "; "));
+      DescribeLag(status), status.delays.empty() ? "" : ": ", fmt::join(status.delays, "; "));
 }
 
 // Returns the first status that satisfies `is_done`, or else the last one before `deadline`.
@@ -101,7 +106,10 @@ Task<Status> CheckBeforeMark(const ClusterAccess& cluster, archive::Archive& sou
                           "that cluster's writes, and --detach leaves it alone");
     }
   }
-  const auto is_done = [&](const StandbyStatus& status) { return HasReached(status, ends); };
+  // A running source still has the writes that outdated slots lack.
+  const auto is_done = [&](const StandbyStatus& status) {
+    return HasReached(status, ends) && (!options.is_forced || status.outdated_slots.empty());
+  };
   CO_ASSIGN_OR_RETURN(
       const StandbyStatus status,
       co_await WaitForStatus(cluster, options,
