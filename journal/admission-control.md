@@ -107,6 +107,8 @@ disks, while the prediction is for their sum. The cost on the hot path was not m
 
 ## A saturated CPU is not solved
 
+[Paused input](paused-input.md) continues from here.
+
 | Step | Result at 3.5×, on a quarter of a core |
 | --- | --- |
 | One limit of 100 ms | Serial clients: 6%. Refusing one costs about half as much as serving it, and 5,000 of them came back every 260 ms. Pipelines: about 4%, and none for 8 s after the surge. |

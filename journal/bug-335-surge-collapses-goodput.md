@@ -9,6 +9,6 @@ that timed out on one held key used up all 10,000 connections, and their writes 
 
 **Fix.** [Admission control](admission-control.md).
 
-**Still open.** A shard whose CPU is the limit, under thousands of connections: see the end of that entry.
+**Still open.** With [paused input](paused-input.md), a shard whose CPU is the limit no longer collapses, but mostly keeps less than 90%.
 
 **Tests.** `OverloadTest`, `OverloadDetectorTest` and `bench/sale`.

@@ -65,3 +65,24 @@ of 5,000 to 14,000 clients. `OverloadTest` has the limit on connections and the 
 The minimum of 144 MiB for large requests and replies stays, so that the largest value fits. A few
 very large values at once can still take a node of under 1 GiB past its `memory`. Cgroup version 2
 also counts the kernel's socket buffers, which was not tested.
+
+## Running requests, and a grant for connections
+
+Three things grew outside the limits above:
+
+| Memory | Bound now |
+| --- | --- |
+| Replies of requests that were admitted before the limit was reached | The monitor refuses the running batches too, at their commit |
+| New connections | An accept waits, for up to a second, for a grant of a quarter of the headroom |
+| Parsed requests | A congested port [leaves input in the kernel](paused-input.md) |
+
+A measurement now visits only the connections that have been busy since the previous one, and buffers
+are always granted a 32nd of `memory`, up to 8 MiB.
+
+**Wrong guess:** that the grant need not cover large buffers, which have a limit of their own. Two
+replies of 60 KB are one large buffer, and those grew by 25 MB per step: the peak was 229 to 274 MiB in
+ten runs. With one grant for both it is 231 to 243 MiB in six concurrent runs.
+
+So the counted bytes have a bound, but the resident size still has only a margin: the read buffers,
+the memory pool and the free heap are not granted. `test_concurrent_keys_share_the_client_memory`
+passed nine of nine runs on a busy machine, so the cause of its earlier failures is still unknown.

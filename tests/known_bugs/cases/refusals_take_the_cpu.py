@@ -1,8 +1,8 @@
 """Target: the goodput at 3.5 times a shard's capacity is 90% of that capacity.
 
 Trigger: 32 multiplexers that send each request in its own packet, to a quarter of a core.
-Expected: 90%. Actual: about half or less, because receiving a request and refusing it costs a sixth
-as much as serving it. The control has 1.05 times the capacity.
+Expected: 90%. Actual: about half or less, because a refused request still costs about a seventh as
+much as a served one. The control has 1.05 times the capacity.
 """
 
 import re
