@@ -4,7 +4,7 @@
 million keys. The targets were a write pause of 5 s, and 500,000 small keys/s per importer. This entry
 covers the tool. The server's side is a separate decision.
 
-All figures here are from a 32-core machine with a load average of 50 to 70 from other work, so they
+All figures here are from a 32-core machine with a load average of 50 to 180 from other work, so they
 compare designs and do not state a capacity.
 
 ## The snapshot becomes commands
@@ -13,7 +13,7 @@ compare designs and do not state a capacity.
 | --- | --- |
 | Files for the restore path, as first planned | The importer would need the store's writers, a sort by slot and a second way through migrations. Not built. |
 | RESTORE for small values, pieces for large ones | Two paths. The size of a value is known only after decoding it, and the server checks a CRC and decodes twice. |
-| **Plain commands for everything** | One path, which `--scan` shares. It reached the target. |
+| **Plain commands for everything** | One path, which `--scan` shares. |
 
 Streams are the exception, because no command sets a consumer's times or a pending entry whose entry
 is gone ([bug 375](bug-375-copy-keys-dropped-pending-entries.md)). The groups' bytes go verbatim into
@@ -36,7 +36,9 @@ three nodes:
 | --- | --- | --- | --- | --- |
 | Receive, check, load in turn | Three shards | 519,000 | 0.85 µs/key | 5.4 µs/key |
 | The same | One server | 170,000 to 214,000 | 2.5 to 2.8 | 8.9 to 9.6 |
-| All three at once, sorted by slot | One server | 326,000 to 413,000 | 1.55 | 6.4 to 7.4 |
+| All three at once, sorted by slot | One server | 326,000 to 442,000 | 1.4 to 1.6 | 6.3 to 7.4 |
+| The same, beside a second benchmark | Three shards | 352,000 | 0.96 | 6.0 |
+| `--scan`, without and with the sort | One server | 70,000 and 53,000 | 4.6 and 2.2 | 19.3 and 8.3 |
 
 I had guessed that the order of keys would not matter, because the writer batches per slot. A cluster
 saves slot by slot, but a single server in hash order, so each slot got its own transaction and
@@ -50,6 +52,11 @@ the check has ended.
 
 One huge sorted set is the slow case, because a slot's commands run one after another: 4 million
 members alone took 16 s, and 10 million took about 200 s beside a load and a node's crash.
+
+`bench/import --scenarios cutover --rate 10000 --keys 2000000`, with that leaderboard, followed after 126 s.
+The write pause was 1.13 s on the way in and 2.80 s on the way out, and both sides had every key. At 30,000
+requests/s it followed after 201 and 338 s, and paused 1.09 and 1.08 s on the way in. One of those runs
+reached the way out, where `export --finish` refused: the benchmark had not waited for its lag of 83 s to fall.
 
 ## Exactly once
 
