@@ -4,7 +4,7 @@
 million keys. The targets were a write pause of 5 s, and 500,000 small keys/s per importer. This entry
 covers the tool. The server's side is a separate decision.
 
-All figures here are from a 32-core machine with a load average of 50 to 180 from other work, so they
+All figures here are from a 32-core machine with a load average of 45 to 180 from other work, so they
 compare designs and do not state a capacity.
 
 ## The snapshot becomes commands
@@ -39,6 +39,7 @@ three nodes:
 | All three at once, sorted by slot | One server | 326,000 to 442,000 | 1.4 to 1.6 | 6.3 to 7.4 |
 | The same, beside a second benchmark | Three shards | 352,000 | 0.96 | 6.0 |
 | `--scan`, without and with the sort | One server | 70,000 and 53,000 | 4.6 and 2.2 | 19.3 and 8.3 |
+| Final, with cheaper positions on the server, at a load average near 45 | One server; three shards | 520,000; 660,000 | 1.44; 0.94 | 6.6; 5.7 |
 
 I had guessed that the order of keys would not matter, because the writer batches per slot. A cluster
 saves slot by slot, but a single server in hash order, so each slot got its own transaction and
