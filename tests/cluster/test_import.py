@@ -418,6 +418,66 @@ def test_finish_refuses_a_source_with_writers_or_other_data(cluster, source, sta
     cluster.run_admin_command("import", "finish")
 
 
+def test_repeated_finish_fails_once_the_source_has_been_written(cluster, source, start_importer):
+    """An operator whose first run was interrupted resumes the writers, and tries again later."""
+    increment_counters(source)
+    importer = start_importer(cluster, source)
+    url = importer.wait_for_state()["source"]
+    finish_and_compare(cluster, [importer], [source])
+    assert get_import_status(cluster)["source"] == url
+    cluster.run_admin_command("import", "finish")
+
+    source.execute_command("INCR", "counter:1")
+    result = cluster.run_admin_command("import", "finish", check=False)
+    assert (result.returncode, "the source has run a write" in result.stderr) == (1, True)
+    cluster.run_admin_command("flush", "--yes")
+    importer.restart_importer()
+    importer.wait_for_state()
+    finish_and_compare(cluster, [importer], [source])
+
+
+def test_url_with_separate_servers_or_clusters_is_refused(
+    cluster, start_source, start_importer, tmp_path
+):
+    servers = [start_source(), start_source()]
+    with (
+        run_valkey_cluster(tmp_path / "first", shard_count=1, replica_count=0) as [first],
+        run_valkey_cluster(tmp_path / "second", shard_count=1, replica_count=0) as [second],
+    ):
+        for pair in (servers, (first, second), (servers[0], first)):
+            url = "redis://" + ",".join(server.address for server in pair)
+            assert "have separate data" in read_error(start_importer(cluster, url))
+    assert get_import_status(cluster)["state"] == "none"
+
+    servers[0].execute_command("SET", "cart", 1)
+    importer = start_importer(cluster, f"redis://{servers[0].address},localhost:{servers[0].port}")
+    importer.wait_for_state()
+    finish_and_compare(cluster, [importer], servers[:1])
+
+
+def test_former_primary_that_is_not_a_replica_is_never_taken_for_the_source(
+    cluster, start_source, start_importer
+):
+    primary = start_source()
+    replica = start_source("--replicaof", "127.0.0.1", primary.port)
+    wait_until(replica.has_synced, "the replica has synced")
+    importer = start_importer(cluster, f"redis://{primary.address},{replica.address}")
+    importer.wait_for_state()
+    replica.execute_command("REPLICAOF", "NO", "ONE")
+    increment_counters(replica)
+    result = cluster.run_admin_command("import", "finish", check=False)
+    assert (result.returncode, "have separate data" in result.stderr) == (1, True)
+
+    primary.kill_server()
+    client = cluster.create_client()
+    wait_until(lambda: client.execute_command("GET", "counter:1"), "it follows the new primary")
+    primary.start_server()  # It is empty, and a primary.
+    wait_until_applied(cluster, replica)
+    time.sleep(1.5)  # The importer reads the topology twice a second.
+    finish_and_compare(cluster, [importer], [replica], "--from", f"redis://{replica.address}")
+    assert count_snapshots(primary) == 0
+
+
 def test_finish_succeeds_while_keys_keep_expiring(cluster, source, start_importer):
     importer = start_importer(cluster, source)
     importer.wait_for_state()

@@ -156,22 +156,23 @@ Task<Status> RunImportFinish(ClusterClient& client, PeerOptions peer, RedisLocat
   if (status.state == ImportState::kNone || status.state == ImportState::kAborted) {
     co_return MakeError(ErrorCode::kNotFound, "no import is running");
   }
-  if (status.state == ImportState::kFinishing || status.state == ImportState::kFinished) {
-    CO_RETURN_IF_ERROR(co_await FinishFollowing(cluster, SourceKind::kImport));
-    PrintText(stdout,
-              "An earlier run has compared the data, and no later write of the source is imported. "
-              "The cluster takes writes.\n");
-    co_return {};
-  }
   CO_ASSIGN_OR_RETURN(RedisLocation location, LoadImportedSource(std::move(source), status));
   RedisCluster source_cluster(client.runtime(), std::move(location));
   RedisCluster target(client.runtime(),
                       {.seeds = client.seeds(), .credentials = client.credentials().client});
+  if (status.state == ImportState::kFinishing || status.state == ImportState::kFinished) {
+    CO_RETURN_IF_ERROR(co_await RepeatImportFinish(cluster, source_cluster, target, status));
+    PrintText(stdout,
+              "An earlier run has compared the data, and the source has run no write since. The "
+              "cluster takes writes.\n");
+    co_return {};
+  }
   const auto print_wait = [](const ImportStatus& current) {
     PrintText(stderr, "waiting for the importers; {}\n", FormatTotals(SumShards(current)));
   };
-  CO_ASSIGN_OR_RETURN(const FinishReport report,
-                      co_await FinishImport(cluster, source_cluster, target, print_wait));
+  CO_ASSIGN_OR_RETURN(
+      const FinishReport report,
+      co_await FinishImport(cluster, source_cluster, target, status.source, print_wait));
   PrintText(stdout, "Imported {} keys, and compared {} of them. The cluster takes writes.\n",
             report.key_count, report.compared_key_count);
   if (report.warning.empty()) co_return {};

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/checksum.h"
 #include "base/serialization.h"
 #include "runtime/async/combinators.h"
 #include "tools/import/key_comparison.h"
@@ -36,6 +37,13 @@ struct SourcePrimary {
   uint64_t key_count = 0;  // From before `replication`.
 };
 
+std::unexpected<Error> MakeLateWriteError(std::string_view cause) {
+  return MakeError(ErrorCode::kConflict,
+                   "the import has ended, and the cluster may lack the source's later writes: {}. "
+                   "If the clients still use the source, run `pinkv flush` and import it again",
+                   cause);
+}
+
 // One try, which a failover of the source fails with a transient error.
 class Finisher {
  public:
@@ -47,9 +55,37 @@ class Finisher {
         target_(target),
         report_wait_(report_wait) {}
 
+  Task<Status> ConnectToPrimaries() {
+    CO_ASSIGN_OR_RETURN(const RedisTopology topology, co_await source_.FetchTopology());
+    CO_RETURN_IF_ERROR(CheckSlotCoverage(topology));
+    is_source_cluster_ = topology.is_cluster;
+    for (const RedisShard& shard : topology.shards) primaries_.push_back({.shard = shard});
+    co_return co_await ForEachPrimary([this](SourcePrimary& primary) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(RedisConnection connection,
+                          co_await source_.Connect(primary.shard.primary));
+      connection.set_receive_timeout(kSourceReplyTimeout);
+      CO_ASSIGN_OR_RETURN(primary.statistics, co_await FetchWriteStatistics(connection));
+      primary.connection = std::make_unique<RedisConnection>(std::move(connection));
+      co_return {};
+    });
+  }
+
+  // Of the statistics that ConnectToPrimaries has read.
+  uint64_t ComputeWriteDigest() const {
+    std::vector<uint64_t> digests;
+    digests.reserve(primaries_.size());
+    for (const SourcePrimary& primary : primaries_) {
+      digests.push_back(primary.statistics.ComputeDigest());
+    }
+    return ComputeChecksum(Encode(digests));
+  }
+
   Task<Result<FinishReport>> VerifyImport() {
+    CO_ASSIGN_OR_RETURN(epochs_, co_await FetchRecoveryEpochsWithRetry(cluster_));
     CO_RETURN_IF_ERROR(co_await ConnectToPrimaries());
     const MonotonicTime quiet_end_time = runtime_.Now() + kMinQuietDuration;
+    // A former primary that was not made a replica is quiet, and equals pinkv.
+    if (!is_source_cluster_) CO_RETURN_IF_ERROR(co_await source_.CheckSeedsShareData());
     const Result<FinishReport> report = co_await CompareData();
     if (!report && report.error().code != ErrorCode::kDataLoss) co_return report;
     // StopImporters requires the offsets that were read last.
@@ -105,22 +141,6 @@ class Finisher {
   Task<Status> ForEachPrimary(std::function<Task<Status>(SourcePrimary&)> function) {
     co_return co_await RunConcurrently(runtime_, primaries_.size(), primaries_.size(),
                                        [&](size_t index) { return function(primaries_[index]); });
-  }
-
-  Task<Status> ConnectToPrimaries() {
-    CO_ASSIGN_OR_RETURN(epochs_, co_await FetchRecoveryEpochsWithRetry(cluster_));
-    CO_ASSIGN_OR_RETURN(const RedisTopology topology, co_await source_.FetchTopology());
-    CO_RETURN_IF_ERROR(CheckSlotCoverage(topology));
-    is_source_cluster_ = topology.is_cluster;
-    for (const RedisShard& shard : topology.shards) primaries_.push_back({.shard = shard});
-    co_return co_await ForEachPrimary([this](SourcePrimary& primary) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(RedisConnection connection,
-                          co_await source_.Connect(primary.shard.primary));
-      connection.set_receive_timeout(kSourceReplyTimeout);
-      CO_ASSIGN_OR_RETURN(primary.statistics, co_await FetchWriteStatistics(connection));
-      primary.connection = std::make_unique<RedisConnection>(std::move(connection));
-      co_return {};
-    });
   }
 
   // Returns the source's key count.
@@ -301,10 +321,20 @@ class Finisher {
   std::vector<SourcePrimary> primaries_;
 };
 
+Task<Status> OpenSlots(const ClusterAccess& cluster, std::string url, uint64_t write_digest) {
+  const Status status = co_await FinishFollowing(cluster, SourceKind::kImport,
+                                                 FormatFinishedSource(url, write_digest));
+  if (status) co_return {};
+  co_return MakeError(status.error().code,
+                      "{}. The importers have been stopped, and some slots may be open; run it "
+                      "again before the source's writers resume",
+                      status.error());
+}
+
 }  // namespace
 
 Task<Result<FinishReport>> FinishImport(const ClusterAccess& cluster, RedisCluster& source,
-                                        RedisCluster& target,
+                                        RedisCluster& target, std::string url,
                                         std::function<void(const ImportStatus&)> report_wait) {
   for (std::optional<MonotonicTime> deadline;; co_await cluster.runtime.Sleep(kPollInterval)) {
     Finisher finisher(cluster, source, target, report_wait);
@@ -315,11 +345,28 @@ Task<Result<FinishReport>> FinishImport(const ClusterAccess& cluster, RedisClust
       co_return report;
     }
     CO_RETURN_IF_ERROR(co_await finisher.StopImporters());
-    CO_RETURN_IF_ERROR(co_await FinishFollowing(cluster, SourceKind::kImport));
+    CO_RETURN_IF_ERROR(co_await OpenSlots(cluster, url, finisher.ComputeWriteDigest()));
     const Status status = co_await finisher.CheckSourceIsQuiet();
-    if (!status) report->warning = status.error().message;
+    if (status) co_return report;
+    if (status.error().code == ErrorCode::kConflict) {
+      co_return MakeLateWriteError(status.error().message);
+    }
+    report->warning = status.error().message;
     co_return report;
   }
+}
+
+Task<Status> RepeatImportFinish(const ClusterAccess& cluster, RedisCluster& source,
+                                RedisCluster& target, ImportStatus status) {
+  CO_RETURN_IF_ERROR(co_await OpenSlots(cluster, status.source, status.write_digest.value_or(0)));
+  const std::function<void(const ImportStatus&)> report_wait;
+  Finisher finisher(cluster, source, target, report_wait);
+  if (const Status connected = co_await finisher.ConnectToPrimaries(); !connected) {
+    co_return MakeLateWriteError(connected.error().message);
+  }
+  if (finisher.ComputeWriteDigest() == status.write_digest) co_return {};
+  co_return MakeLateWriteError(
+      "the source has run a write, or has a new primary, since the comparison");
 }
 
 }  // namespace pinkv

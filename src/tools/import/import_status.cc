@@ -1,5 +1,7 @@
 #include "tools/import/import_status.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -10,7 +12,21 @@ namespace {
 // It includes the difference between the clocks of the importer and the reader.
 constexpr int64_t kMaxProgressAgeMillis = 10'000;
 
+void ParseFinishedSource(std::string_view text, ImportStatus& status) {
+  const size_t index = text.rfind(' ');
+  uint64_t digest = 0;
+  if (index == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(text.substr(index)), &digest))
+    return;
+  status.source = text.substr(0, index);
+  status.write_digest = digest;
+}
+
 }  // namespace
+
+std::string FormatFinishedSource(std::string_view url, uint64_t write_digest) {
+  return fmt::format("{} {}", url, write_digest);
+}
 
 Result<ImportStatus> SummarizeImport(const FollowingStatus& status, UnixMillis now) {
   ImportStatus summary{.key_count = status.key_count};
@@ -20,6 +36,12 @@ Result<ImportStatus> SummarizeImport(const FollowingStatus& status, UnixMillis n
   const bool is_open = session->state == SessionState::kFollowing;
   if (!status.GetSlots(SessionState::kFinished).empty()) {
     summary.state = is_open ? ImportState::kFinishing : ImportState::kFinished;
+    for (const SessionSlots& entry : status.sessions) {
+      if (entry.session.number == session->number &&
+          entry.session.state == SessionState::kFinished) {
+        ParseFinishedSource(entry.session.source, summary);
+      }
+    }
     return summary;
   }
   if (!is_open) {

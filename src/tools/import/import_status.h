@@ -18,9 +18,14 @@ enum class ImportState { kNone, kCopying, kFollowing, kFinishing, kFinished, kAb
 struct ImportStatus {
   ImportState state = ImportState::kNone;
   std::string source;
+  // Once a slot has finished: of the source's WriteStatistics, when the data was compared.
+  std::optional<uint64_t> write_digest;
   uint64_t key_count = 0;                  // In pinkv.
   std::map<SlotId, ShardProgress> shards;  // By their lowest slots.
 };
+
+// The `source` of a finished session, from which SummarizeImport reads both back.
+std::string FormatFinishedSource(std::string_view url, uint64_t write_digest);
 
 // The import follows while every slot belongs to a shard that does, and has a running importer.
 Result<ImportStatus> SummarizeImport(const FollowingStatus& status, UnixMillis now);

@@ -116,6 +116,7 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
   Runtime& runtime = cluster.runtime;
   if (!options.scans) CO_RETURN_IF_ERROR(SpoolFile::Create(options.spool_directory));
   RedisCluster source(runtime, options.source);
+  CO_RETURN_IF_ERROR(co_await source.CheckSeedsShareData());
   CO_ASSIGN_OR_RETURN(const RedisTopology topology,
                       co_await InspectSource(source, options.allows_unusable_types));
   CO_RETURN_IF_ERROR(

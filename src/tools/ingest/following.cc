@@ -34,7 +34,8 @@ std::string_view GetKindName(SourceKind kind) {
   return kind == SourceKind::kImport ? "import" : "standby";
 }
 
-Task<Status> EndSession(const ClusterAccess& cluster, SourceKind kind, SessionState state) {
+Task<Status> EndSession(const ClusterAccess& cluster, SourceKind kind, SessionState state,
+                        std::optional<std::string> source) {
   CO_ASSIGN_OR_RETURN(const FollowingStatus status, co_await FetchFollowingStatus(cluster));
   std::optional<SourceSession> session = status.FindLatestSession();
   if (!session || session->kind != kind) {
@@ -54,6 +55,7 @@ Task<Status> EndSession(const ClusterAccess& cluster, SourceKind kind, SessionSt
   }
   session->state = state;
   session->follower_id = 0;
+  if (source) session->source = std::move(*source);
   co_return co_await ChangeSessionsByOwner(
       cluster,
       {finishes ? SessionAction::kFinish : SessionAction::kAbort, {SlotSet::All(), *session}});
@@ -155,12 +157,13 @@ Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::
   co_return result;
 }
 
-Task<Status> FinishFollowing(const ClusterAccess& cluster, SourceKind kind) {
-  return EndSession(cluster, kind, SessionState::kFinished);
+Task<Status> FinishFollowing(const ClusterAccess& cluster, SourceKind kind,
+                             std::optional<std::string> source) {
+  return EndSession(cluster, kind, SessionState::kFinished, std::move(source));
 }
 
 Task<Status> AbortFollowing(const ClusterAccess& cluster, SourceKind kind) {
-  return EndSession(cluster, kind, SessionState::kAborted);
+  return EndSession(cluster, kind, SessionState::kAborted, std::nullopt);
 }
 
 }  // namespace pinkv

@@ -39,8 +39,10 @@ Task<Result<FollowingStatus>> FetchFollowingStatus(const ClusterAccess& cluster,
 // With `replaces_keys` the cluster may have keys, and may be retired.
 Task<Status> BeginFollowing(const ClusterAccess& cluster, SourceKind kind, std::string source,
                             bool replaces_keys = false);
-// Opens the slots with the data that they have, and fails their writers with kAborted.
-Task<Status> FinishFollowing(const ClusterAccess& cluster, SourceKind kind);
+// Opens the slots with the data that they have, and fails their writers with kAborted. `source`
+// replaces that of their session.
+Task<Status> FinishFollowing(const ClusterAccess& cluster, SourceKind kind,
+                             std::optional<std::string> source = std::nullopt);
 // The same, but it deletes their keys. Fails with kInvalidArgument once a slot has finished.
 Task<Status> AbortFollowing(const ClusterAccess& cluster, SourceKind kind);
 

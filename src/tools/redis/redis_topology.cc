@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "runtime/async/combinators.h"
@@ -12,6 +13,7 @@ namespace {
 
 // A paused node delays the next one by this much.
 constexpr Duration kTopologyTimeout = 2s;
+constexpr size_t kMaxConcurrentSeedCount = 64;
 
 bool IsClusterDisabled(ReplyView reply) {
   return reply.type() == ReplyType::kError &&
@@ -100,6 +102,7 @@ Task<Result<RedisCluster::NodeView>> RedisCluster::FetchView(Endpoint endpoint) 
   if (view.topology.is_cluster) co_return view;
   CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection.Call({"INFO", "replication"}));
   view.is_single_replica = FindInfoField(info.text(), "role") == "slave";
+  view.replication_id = FindInfoField(info.text(), "master_replid").value_or("");
   co_return view;
 }
 
@@ -122,7 +125,9 @@ Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
     if (view && !view->is_single_replica) {
       AddNodes(view->topology);
       // A node that is cut off keeps an old view, so no node of a cluster is always the first.
-      if (view->topology.is_cluster) std::ranges::rotate(nodes_, nodes_.begin() + 1);
+      // A former single primary restarts as a primary, with old data, so its successor stays first.
+      std::ranges::rotate(
+          nodes_, view->topology.is_cluster ? nodes_.begin() + 1 : std::ranges::find(nodes_, node));
       co_return std::move(view->topology);
     }
     if (view) {
@@ -138,6 +143,34 @@ Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
   }
   if (replica_topology) co_return std::move(*replica_topology);
   co_return std::unexpected(first_error.value_or(Error{}));
+}
+
+bool RedisCluster::NodeView::SharesDataWith(const NodeView& other) const {
+  // One server can have several addresses.
+  if (!topology.is_cluster) return replication_id == other.replication_id;
+  std::set<std::string_view> ids;
+  for (const RedisShard& shard : topology.shards) {
+    ids.insert(shard.node_ids.begin(), shard.node_ids.end());
+  }
+  return std::ranges::any_of(other.topology.shards, [&](const RedisShard& shard) {
+    return ids.contains(shard.node_ids.front());
+  });
+}
+
+Task<Status> RedisCluster::CheckSeedsShareData() const {
+  const std::vector<Endpoint>& seeds = location_.seeds;
+  std::optional<std::pair<Endpoint, NodeView>> first;
+  const auto check_seed = [&](size_t index) -> Task<Status> {
+    const auto view = co_await WithTimeout(runtime_, kTopologyTimeout, FetchView(seeds[index]));
+    if (!view || view->is_single_replica || view->topology.shards.empty()) co_return {};
+    if (!first) first.emplace(seeds[index], *view);
+    if (view->SharesDataWith(first->second)) co_return {};
+    co_return MakeError(ErrorCode::kConflict,
+                        "{} and {} have separate data: both are primaries, and not of one cluster. "
+                        "The URL must list one cluster, or one primary and its replicas",
+                        first->first.ToString(), seeds[index].ToString());
+  };
+  co_return co_await RunConcurrently(runtime_, seeds.size(), kMaxConcurrentSeedCount, check_seed);
 }
 
 }  // namespace pinkv

@@ -41,13 +41,20 @@ class RedisCluster {
   // Also selects the URL's database.
   Task<Result<RedisConnection>> Connect(Endpoint endpoint) const;
   // Asks the known nodes in turn, each call starting with another. Calls may be concurrent. Without
-  // a cluster, the result is the first seed that answers as a primary, or else as a replica.
+  // a cluster, the result is the previous one while that answers as a primary. Otherwise it is the
+  // first seed that does, or else the first replica.
   Task<Result<RedisTopology>> FetchTopology();
+  // Fails with kConflict if two seeds have separate data: they are primaries without a cluster, or
+  // belong to different clusters. It ignores the seeds that do not answer.
+  Task<Status> CheckSeedsShareData() const;
 
  private:
   struct NodeView {
+    bool SharesDataWith(const NodeView& other) const;
+
     RedisTopology topology;
     bool is_single_replica = false;
+    std::string replication_id;  // Without a cluster.
   };
 
   Task<Result<NodeView>> FetchView(Endpoint endpoint) const;
