@@ -25,7 +25,9 @@ Task<Status> DeleteShardIfEmpty(OwnershipLog& log, std::optional<LogAddress>& em
   const Versioned<OperationRecord>* removal = FindRemoval(*view, context.shard);
   const auto shard = view->shards.find(context.shard);
   const Ownership& ownership = log.pending();
-  if (removal == nullptr || shard == view->shards.end() || !view->cluster ||
+  // The planner fails a queued removal if the older ones leave no other shard.
+  if (removal == nullptr || removal->record.state != OperationState::kRunning ||
+      shard == view->shards.end() || !view->cluster ||
       shard->second.record.reserved_epoch != context.store.log().end().epoch ||
       !ownership.owned_slots.empty() || ownership.state.incoming ||
       !ownership.state.handoffs.empty()) {

@@ -44,6 +44,31 @@ TEST(ReshardingScenario, ConcurrentRemovalsFinish) {
   }
 }
 
+TEST(ReshardingScenario, EmptyShardStaysUntilItsRemovalIsAdmitted) {
+  Scenario scenario("removal of the only shard with slots, then of an empty one",
+                    {.shard_count = 1});
+  scenario.StartLoad();
+  scenario.SubmitAdminCommand({"add-shard"});
+  scenario.HealAndCheckConvergence();
+  scenario.metadata().faults() = {.min_latency = 500ms, .max_latency = 500ms};
+  // As from two nodes whose views lack each other's request.
+  Versioned<OperationCounterRecord> counter = scenario.GetView().operation_counter;
+  MetadataTransaction transaction;
+  for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
+    const OperationRecord removal{.id = {++counter.record.last_id.value},
+                                  .type = OperationType::kRemoveShard,
+                                  .shard = shard};
+    AddSwap(transaction, removal, 0);
+  }
+  AddSwap(transaction, counter.record, counter.revision);
+  ASSERT_TRUE(scenario.metadata().Commit(transaction));
+  scenario.RunFor(10s);
+  scenario.metadata().faults() = {};
+  scenario.HealAndCheckConvergence();
+  EXPECT_THAT(ListStates(scenario, OperationType::kRemoveShard),
+              testing::ElementsAre(OperationState::kSucceeded, OperationState::kFailed));
+}
+
 TEST(ReshardingScenario, RemovalDoesNotWaitForAMigrationIntoItsShard) {
   Scenario scenario("migration into a shard that is being removed");
   scenario.StartLoad();
