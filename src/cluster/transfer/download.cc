@@ -198,7 +198,8 @@ class Download {
     }
     co_await runtime_.file_system().WaitForCancelledOperations();
     const auto reuse_file = [&](size_t index) -> Task<Status> {
-      std::optional<StagedFile> staged = matcher.TakeMatch(offer_.files[index]);
+      std::optional<StagedFile> staged =
+          matcher.TakeMatch(offer_.files[index], IsMigration(request_));
       if (!staged) co_return {};
       if (IsMigration(request_)) OmitSlots(*staged, offer_.files[index].dropped_slots);
       const Status status = co_await ReuseStagedFile(index, *staged);

@@ -21,12 +21,13 @@ class StagedFileMatcher {
     }
   }
 
-  // A staged file whose directory has every live section of `offered`.
-  std::optional<StagedFile> TakeMatch(const OfferedFile& offered) {
+  // A staged file whose directory has every live section of `offered`. For a migration, none of
+  // those may be omitted: an earlier run may have imported the file without them.
+  std::optional<StagedFile> TakeMatch(const OfferedFile& offered, bool is_migration) {
     for (auto [next, end] = ids_by_checksum_.equal_range(offered.checksum); next != end; ++next) {
       const auto candidate = unmatched_.find(next->second);
       if (candidate != unmatched_.end() &&
-          (candidate->second.checksum == offered.checksum ||
+          ((!is_migration && candidate->second.checksum == offered.checksum) ||
            (candidate->second.omitted_slots - offered.dropped_slots).empty())) {
         return std::move(unmatched_.extract(candidate).mapped());
       }

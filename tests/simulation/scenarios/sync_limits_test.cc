@@ -534,13 +534,14 @@ TEST(SyncLimitsScenario, SyncThatWritesOutrunReportsWhatItNeeds) {
   scenario.HealAndCheckConvergence();
 }
 
-// Half of a source shard's slots migrate, while uniform overwrites outrun a run of all of them.
+// `slots` of shard 0 migrate, while uniform overwrites outrun a run of all of them.
 class OutrunMigration : public Scenario {
  public:
-  explicit OutrunMigration(std::string_view name) : Scenario(name, MakeOptions()) {
+  explicit OutrunMigration(std::string_view name, std::string slots = "0-4095")
+      : Scenario(name, MakeOptions()) {
     for (uint64_t index = 0; index < 4 * kKeyCount; ++index) WriteValue(index);
     RunFor(3s);
-    SubmitAdminCommand({"migrate", "0-4095", "1"});
+    SubmitAdminCommand({"migrate", std::move(slots), "1"});
   }
 
   const OperationRecord& GetOperation() { return GetView().operations.begin()->second.record; }
@@ -596,8 +597,7 @@ TEST(SyncLimitsScenario, MigrationThatWritesOutrunFinishesInShorterRuns) {
   scenario.CheckValuesAfterRestart();
 }
 
-TEST(SyncLimitsScenario, NoStagedFileServesTwoRunsOfAMigration) {
-  OutrunMigration scenario("files of a longer run");
+void CheckNoFileServesTwoRuns(OutrunMigration& scenario) {
   ASSERT_TRUE(scenario.OverwriteUntil([&] { return scenario.GetOperation().attempt >= 3; }));
   std::set<std::string> shared_files;
   scenario.WaitUntil("the migration has ended", [&] {
@@ -616,6 +616,17 @@ TEST(SyncLimitsScenario, NoStagedFileServesTwoRunsOfAMigration) {
   EXPECT_GT(scenario.GetProbeCount("transfer.file_reused"), 0);
   EXPECT_THAT(shared_files, testing::IsEmpty());
   scenario.CheckValuesAfterRestart();
+}
+
+TEST(SyncLimitsScenario, NoStagedFileServesTwoRunsOfAMigration) {
+  OutrunMigration scenario("files of a longer run");
+  CheckNoFileServesTwoRuns(scenario);
+}
+
+// Such a file has the checksum of the source's.
+TEST(SyncLimitsScenario, NoStagedFileWithAllSectionsServesTwoRunsOfAMigration) {
+  OutrunMigration scenario("whole files of a longer run", "0-8191");
+  CheckNoFileServesTwoRuns(scenario);
 }
 
 TEST(SyncLimitsScenario, ExporterThatDefersItsLogSendsTheWholeTail) {
