@@ -57,12 +57,17 @@ Task<Result<std::vector<StopClaim>>> StopClaims::ReadClaims() {
 
 Task<Status> StopClaims::AddClaim(StopClaim claim) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  std::pair process(claim.node, claim.start_id);
+  if (durable_claims_.contains(process)) co_return {};
   CO_ASSIGN_OR_RETURN(std::vector<StopClaim> claims, co_await ReadClaims());
-  if (FindClaim(claims, claim) != claims.end()) co_return {};
-  claims.push_back(std::move(claim));
-  may_have_pending_claims_ = true;
-  claim_added_.NotifyAll();
-  co_return co_await file_.Write(Encode(claims));
+  if (FindClaim(claims, claim) == claims.end()) {
+    claims.push_back(std::move(claim));
+    may_have_pending_claims_ = true;
+    claim_added_.NotifyAll();
+    CO_RETURN_IF_ERROR(co_await file_.Write(Encode(claims)));
+  }
+  durable_claims_.insert(std::move(process));
+  co_return {};
 }
 
 // `pinkv recover-etcd` erases every stop, so a claim from before it covers none.

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/placement/export_selection.h"
@@ -40,6 +42,8 @@ class StopClaims {
   uint64_t start_id_;
   StateFile file_;
   Semaphore mutex_;
+  // By node and start id. Each copy of a node sends the claim, and only the first may use the disk.
+  std::set<std::pair<std::string, uint64_t>> durable_claims_;
   bool may_have_pending_claims_ = true;
   Notifier claim_added_;
 };

@@ -409,6 +409,30 @@ TEST(OutageScenario, ClaimOfAStartWithoutEtcdCoversNoLaterStop) {
   EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), proof_count + 2);
 }
 
+// Bug 389: every copy sends its node's claim, and repeats it after a timeout.
+TEST(OutageScenario, NodeWithManyCopiesStartsWithoutEtcdBesideSlowDisks) {
+  Scenario scenario("many claims", {.node_count = 3, .shard_count = 48});
+  scenario.RunFor(2s);  // The nodes save the records.
+  scenario.metadata().SetAvailable(false);
+  SimulatedNode& restarted = scenario.nodes().front();
+  restarted.Crash();
+  scenario.RunFor(3s);
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node == &restarted) continue;
+    node.disk().options().min_latency = node.disk().options().max_latency = 30ms;
+  }
+  restarted.Start();
+  scenario.RunFor(10s);
+  std::vector<uint32_t> waiting_shards;
+  for (uint32_t shard = 0; shard < scenario.options().shard_count; ++shard) {
+    const ServedCopy* copy = restarted.FindCopy(ShardId(shard));
+    if (copy == nullptr || copy->replicator.role() == ServingRole::kNone) {
+      waiting_shards.push_back(shard);
+    }
+  }
+  EXPECT_THAT(waiting_shards, testing::IsEmpty());
+}
+
 TEST(OutageScenario, StaleListingIsNoRollback) {
   OutageScenario scenario("stale listing");
   const MetadataSnapshot snapshot = scenario.metadata().List("");
