@@ -20,6 +20,9 @@
 namespace pinkv {
 namespace {
 
+// Each round of requests for stored votes lasts kPeerTimeout at most.
+constexpr int kMaxVoteRoundCount = 5;
+
 class Election {
  public:
   Election(RoleManager& role_manager, ElectionKind kind, const CandidateState& candidate)
@@ -134,7 +137,26 @@ class Election {
   Task<Status> StoreVotes(SealRequest request) {
     request.stores_vote = true;
     std::set<CopyId> stored_copies;
+    for (int round = 1;; ++round) {
+      const Status status = co_await RequestStoredVotes(request, stored_copies);
+      // A slow disk would be as slow for the next election, whereas this vote is being written.
+      if (status || status.error().code != ErrorCode::kTimeout || round == kMaxVoteRoundCount ||
+          !stored_copies.contains(context_.self.copy)) {
+        co_return status;
+      }
+    }
+  }
+
+  // Adds to `stored_copies`. Fails with kTimeout only if a sealed member has timed out, and none
+  // has refused. A refusal ends a later round at once, because that member may accept the next
+  // epoch.
+  Task<Status> RequestStoredVotes(SealRequest request, std::set<CopyId>& stored_copies) {
+    const SealedMembers sealed = machine_.GetSealedMembers();
     std::vector<std::string> errors;
+    const bool is_later_round = !stored_copies.empty();
+    bool has_timeout = false;
+    bool has_refusal = false;
+    size_t pending_count = 0;
     const auto store_vote = [&](Member member) -> Task<> {
       const auto reply =
           co_await WithTimeout(context_.runtime, kPeerTimeout, SealMember(member, request));
@@ -142,23 +164,25 @@ class Election {
         stored_copies.insert(member.copy);
       } else {
         errors.push_back(fmt::format("the request to {} failed: {}", member.node, reply.error()));
+        has_timeout |= reply.error().code == ErrorCode::kTimeout && sealed.contains(member.copy);
+        has_refusal |= reply.error().code == ErrorCode::kConflict;
       }
+      --pending_count;
       has_result_.NotifyAll();
     };
-    const SealedMembers sealed = machine_.GetSealedMembers();
     TaskScope scope(context_.runtime);
-    size_t request_count = 0;
     for (const Member& member : base_.record.members) {
-      if (!HasRole(GetConfiguration(base_.record), member.copy) && !sealed.contains(member.copy)) {
-        continue;
+      if ((HasRole(GetConfiguration(base_.record), member.copy) || sealed.contains(member.copy)) &&
+          !stored_copies.contains(member.copy)) {
+        ++pending_count;
+        scope.Spawn(store_vote(member));
       }
-      scope.Spawn(store_vote(member));
-      ++request_count;
     }
     while (!AreStoredVotesSufficient(base_.record, stored_copies)) {
-      if (stored_copies.size() + errors.size() == request_count) {
-        co_return MakeError(ErrorCode::kUnavailable, "too few members have stored their votes: {}",
-                            fmt::join(errors, "; "));
+      if (pending_count == 0 || (has_refusal && is_later_round)) {
+        co_return MakeError(
+            has_timeout && !has_refusal ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+            "too few members have stored their votes: {}", fmt::join(errors, "; "));
       }
       co_await has_result_.Wait();
     }

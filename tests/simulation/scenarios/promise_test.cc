@@ -144,6 +144,20 @@ TEST(PromiseScenario, WinnerWhoseDiskIsRestoredTwiceTruncatesNoLaterWrite) {
   }
 }
 
+// Bug 388.
+TEST(PromiseScenario, FailoverWaitsForAVoteThatTakesLongerThanARequest) {
+  for (const size_t slow_index : {0, 1}) {
+    PromiseScenario scenario(fmt::format("slow vote {}", slow_index), 3);
+    DiskOptions& slow_disk = scenario.replicas[slow_index]->disk().options();
+    slow_disk.min_latency = slow_disk.max_latency = 2500ms;
+    scenario.primary->LosePower();
+    const ServedCopy* healthy_copy = scenario.replicas[1 - slow_index]->FindCopy(kShard);
+    scenario.RunFor(30s);
+    ASSERT_EQ(healthy_copy->replicator.role(), ServingRole::kPrimary);
+    EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("old")");
+  }
+}
+
 TEST(PromiseScenario, RecoveryEndsTheWaitForALearnerWhosePromotionIsOnlyLogged) {
   PromiseScenario scenario("power loss during a promotion", 9);
   SimulatedNode& learner = *scenario.spares[0];
