@@ -209,6 +209,7 @@ today's.
 - [Review of range tombstones, bitmaps and the Lua libraries](review-of-ranges-and-bitmaps.md)
 - [Review of the learner's takeover, disk space, the migration's tail and the recovery fence](review-of-takeover-and-disk-space.md)
 - [Review of the serving path](review-of-the-serving-path.md)
+- [Review of stored votes, claims of a stop and shorter migration runs](review-of-stored-votes-and-shorter-runs.md)
 - [Review of the sync by slot range](review-of-the-sync-by-slot-range.md)
 - [Review of the request executor and the fixes of bugs 8, 291 and 311](review-of-watches-and-pipelines.md)
 

@@ -239,6 +239,23 @@ TEST_F(BackgroundSchedulerTest, SharesRateByPriorityWithoutStarvation) {
   }
 }
 
+TEST_F(BackgroundSchedulerTest, LocalWorkSharesWhatAMoveLeavesWithoutStarvation) {
+  ThrottleDisk(50);
+  scope.Spawn(CommitOpenLoop());
+  const std::map<WorkClass, double> weights = {{WorkClass::kFlush, 16},
+                                               {WorkClass::kCompaction, 4},
+                                               {WorkClass::kRebalance, 21},
+                                               {WorkClass::kMaintenance, 1}};
+  for (const auto& [work_class, weight] : weights) StartWorkers(work_class);
+  const Measurement result = Measure(5s, 20s);
+  EXPECT_GE(result.total_mib_per_second, 0.99 * BackgroundScheduler::kMinDiskRate / kMiB);
+  ASSERT_EQ(result.mib_per_second.size(), weights.size());
+  for (const auto& [work_class, rate] : result.mib_per_second) {
+    const double expected_rate = result.total_mib_per_second * weights.at(work_class) / 42;
+    EXPECT_NEAR(rate, expected_rate, expected_rate / 10);
+  }
+}
+
 TEST_F(BackgroundSchedulerTest, MoveGetsHalfOfTheDiskUnlessRequiredWorkNeedsMore) {
   ThrottleDisk(150);
   scope.Spawn(CommitOpenLoop());
