@@ -16,7 +16,7 @@ constexpr size_t kSweepStepCost = 4096;
 constexpr size_t kSweptKeyCost = 16;
 constexpr size_t kSweepPageKeyCount = 256;
 constexpr size_t kMaxConcurrentNameReads = 8;
-constexpr UnixMillis kMaxNamingDelayMillis = 300'000;
+constexpr Duration kMaxNamingDelay = 5min;
 constexpr size_t kMaxDueHashCount = 1024;
 constexpr Duration kHashRetryDelay = 1s;
 
@@ -40,8 +40,10 @@ ActiveExpiry::ActiveExpiry(StoreCore& core, TransactionTable& transactions, LogW
 Task<> ActiveExpiry::Run() {
   while (true) {
     if (!core_.is_writing) {
+      backlog_start_time_.reset();
       co_await core_.state_changed.Wait();
     } else if (core_.keys->CountExpiringKeys() == 0 && core_.expiry_state.floors.empty()) {
+      backlog_start_time_.reset();
       co_await core_.progress.Wait();
       co_await core_.runtime.Sleep(kIdleDelay);
     } else {
@@ -56,6 +58,7 @@ Duration ActiveExpiry::RunStep() {
   if (resources_.IsOverloaded()) return kSearchDelay;
   if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
   writer_.UpdateTime();
+  if (!backlog_start_time_) backlog_start_time_ = core_.runtime.Now();
   size_t deleted_count = 0;
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
@@ -72,6 +75,7 @@ Duration ActiveExpiry::RunStep() {
         }
         ++deleted_count;
       });
+  if (!may_have_more) backlog_start_time_.reset();
   if (SweepFloors() || deleted_count >= kBacklogKeyCount) return kBacklogDelay;
   return may_have_more ? kSearchDelay : kIdleDelay;
 }
@@ -80,9 +84,11 @@ bool ActiveExpiry::NeedsName(SlotId slot, const KeyDigest& digest, const KeyInfo
   if (info.IsTemporaryKey()) return false;
   if (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames()) return true;
   if (!core_.context.is_log_annotated) return false;
-  // An archive must not let expired keys fill the node. Its readers have their deadlines.
+  // An archive must not let expired keys fill the node. Its readers have their deadlines. Keys
+  // that became overdue during an outage do not show that the reads are too slow.
   return unnamed_keys_.size() < kBacklogKeyCount ||
-         writer_.time() - GetDeadline(info.expiry) < kMaxNamingDelayMillis ||
+         writer_.time() - GetDeadline(info.expiry) < kMaxNamingDelay / 1ms ||
+         core_.runtime.Now() - backlog_start_time_.value() < kMaxNamingDelay ||
          core_.keys->FindCachedName(slot, digest);
 }
 

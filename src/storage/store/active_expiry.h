@@ -59,6 +59,8 @@ class ActiveExpiry {
   // The earliest field deadline with which each hash was reported, until `report_reset_time_`.
   ObjectMap<UnixMillis> reported_hashes_;
   MonotonicTime report_reset_time_;
+  // Since then, every step has found that more keys may be due.
+  std::optional<MonotonicTime> backlog_start_time_;
   FloorSweep sweep_;
   WriteSet writes_;
   TaskScope scope_;

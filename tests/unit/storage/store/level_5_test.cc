@@ -144,9 +144,9 @@ TEST(Level5Test, WriteThatBeganWithoutAnnotationsFailsOnceTheyAreRequired) {
   EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnavailable);
 }
 
-TEST(Level5Test, ExpiryReadsEachNameUnlessItIsMinutesBehind) {
+TEST(Level5Test, ExpiryReadsEachNameUnlessItStaysMinutesBehind) {
   constexpr int kKeyCount = 2000;
-  for (const Duration delay : {Duration(1min), Duration(10min)}) {
+  for (const bool is_disk_slow : {false, true}) {
     StoreFixture fixture;
     const UnixMillis deadline = fixture.machine().GetUnixTime() + 1h / 1ms;
     for (int index = 0; index < kKeyCount; ++index) {
@@ -157,11 +157,15 @@ TEST(Level5Test, ExpiryReadsEachNameUnlessItIsMinutesBehind) {
     fixture.EnableFormatLevel5();
     StorageContext& context = fixture.store().context();
     context.is_log_annotated = true;
-    fixture.machine().JumpWallClock(1h + delay);
-    fixture.simulation().RunFor(20s);
+    if (is_disk_slow) {
+      fixture.machine().disk().options().min_latency = 6s;
+      fixture.machine().disk().options().max_latency = 6s;
+    }
+    fixture.machine().JumpWallClock(2h);  // As after an outage.
+    fixture.simulation().RunFor(is_disk_slow ? 15min : 20s);
     EXPECT_EQ(context.counters.expired_key_count, kKeyCount);
-    if (delay == 1min) EXPECT_EQ(context.cold_read_count, kKeyCount);
-    if (delay == 10min) EXPECT_LT(context.cold_read_count, kKeyCount / 4);
+    if (!is_disk_slow) EXPECT_EQ(context.cold_read_count, kKeyCount);
+    if (is_disk_slow) EXPECT_LT(context.cold_read_count, kKeyCount / 2);
   }
 }
 
