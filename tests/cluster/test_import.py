@@ -239,6 +239,32 @@ def test_failover_of_the_source_needs_a_snapshot_only_if_it_loses_imported_write
     assert count_snapshots(replica) == loses_writes
 
 
+def test_recovery_of_a_shard_makes_the_running_importer_take_a_snapshot(
+    start_cluster, source, start_importer
+):
+    """Shard 1 does not hold the progress, so no later write finds that it has lost some."""
+    cluster = start_cluster(node_count=6)
+    importer = start_importer(cluster, source)
+    importer.wait_for_state()
+    cluster.run_admin_command("verify")
+    survivor, other = (copy["node"] for copy in cluster.get_copies(1, "replica"))
+    primary = cluster.get_primary(1)["node"]
+    cluster.kill_node(survivor)
+    increment_counters(source)
+    wait_until_applied(cluster, source)
+    cluster.kill_node(primary)
+    cluster.kill_node(other)
+    cluster.start_node(survivor)
+    command = ("recover-shard", 1)
+    wait_until(
+        lambda: "With --accept" in cluster.run_admin_command(*command, check=False).stderr,
+        "the dry run names a loss",
+    )
+    cluster.run_admin_command(*command, "--accept-data-loss", "--wait", timeout=120)
+    wait_until(lambda: count_snapshots(source) >= 2, "the importer takes a snapshot")
+    finish_and_compare(cluster, [importer], [source])
+
+
 def test_source_with_tls_and_a_password(cluster, start_source, start_importer, tmp_path):
     credentials = Credentials(tmp_path)
     files = {"ca": credentials.ca_file, "cert": tmp_path / "node.crt", "key": tmp_path / "node.key"}

@@ -75,6 +75,7 @@ std::string FormatStatusText(const ImportStatus& status, UnixMillis now) {
   std::string text = fmt::format("Import from {}: {}. The cluster has {} keys.\n", status.source,
                                  GetStateName(status.state), status.key_count);
   if (status.state == ImportState::kFinishing) text += "Run `pinkv import finish` again.\n";
+  if (status.state == ImportState::kAborting) text += "Run `pinkv import abort` again.\n";
   if (status.state != ImportState::kCopying && status.state != ImportState::kFollowing) return text;
   if (const uint64_t slot_count = SumShards(status).slot_count; slot_count < kSlotCount) {
     text += fmt::format("{} slots have no importer yet.\n", kSlotCount - slot_count);
@@ -153,7 +154,8 @@ Task<Status> RunImportFinish(ClusterClient& client, PeerOptions peer, RedisLocat
   CO_RETURN_IF_ERROR(RaiseOpenFileLimit());
   CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, co_await ConnectForImport(client, peer));
   CO_ASSIGN_OR_RETURN(const ImportStatus status, co_await FetchImportStatus(cluster));
-  if (status.state == ImportState::kNone || status.state == ImportState::kAborted) {
+  if (status.state == ImportState::kNone || status.state == ImportState::kAborting ||
+      status.state == ImportState::kAborted) {
     co_return MakeError(ErrorCode::kNotFound, "no import is running");
   }
   CO_ASSIGN_OR_RETURN(RedisLocation location, LoadImportedSource(std::move(source), status));

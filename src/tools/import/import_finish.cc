@@ -159,14 +159,18 @@ class Finisher {
     co_return key_count;
   }
 
+  bool HasCurrentLayout(const SourcePrimary& primary, const ShardProgress& progress) const {
+    return progress.layout_digest ==
+           ComputeLayoutDigest(primary.shard.slots, source_.location().database, epochs_);
+  }
+
   std::optional<std::string> FindUnreadyCause(const SourcePrimary& primary,
                                               const std::optional<ShardProgress>& progress) const {
     std::string cause;
     if (!progress) {
       cause = "has no importer";
-    } else if (progress->layout_digest !=
-               ComputeLayoutDigest(primary.shard.slots, source_.location().database, epochs_)) {
-      cause = "needs a restart of its importer, after a resharding or a recover-shard";
+    } else if (!HasCurrentLayout(primary, *progress)) {
+      cause = "was imported before a resharding or a recover-shard, or from another database";
     } else if (!progress->is_loaded()) {
       cause = fmt::format("is in the phase {}", GetPhaseName(progress->phase));
     } else if (progress->write_digest) {
@@ -212,7 +216,9 @@ class Finisher {
         if (!first_cause) first_cause = cause;
         if (!progress) continue;
         updates.push_back(progress->update_time);
+        // The source's pings advance any other offset too.
         const bool has_same_history =
+            HasCurrentLayout(primary, *progress) &&
             progress->replication_id == primary.replication.replication_id;
         state +=
             Encode(std::tuple(progress->phase, progress->work_done, progress->loaded_command_count,

@@ -44,8 +44,8 @@ Result<ImportStatus> SummarizeImport(const FollowingStatus& status, UnixMillis n
     }
     return summary;
   }
-  if (!is_open) {
-    summary.state = ImportState::kAborted;
+  if (!status.GetSlots(SessionState::kAborted).empty()) {
+    summary.state = is_open ? ImportState::kAborting : ImportState::kAborted;
     return summary;
   }
   bool is_following = true;
@@ -82,8 +82,8 @@ void ImportTotals::Add(const ShardProgress& shard) {
 }
 
 std::string_view GetStateName(ImportState state) {
-  constexpr std::array kNames = {"none",      "copying",  "following",
-                                 "finishing", "finished", "aborted"};
+  constexpr std::array kNames = {"none",     "copying",  "following", "finishing",
+                                 "finished", "aborting", "aborted"};
   return kNames.at(std::to_underlying(state));
 }
 

@@ -13,7 +13,7 @@
 
 namespace pinkv {
 
-enum class ImportState { kNone, kCopying, kFollowing, kFinishing, kFinished, kAborted };
+enum class ImportState { kNone, kCopying, kFollowing, kFinishing, kFinished, kAborting, kAborted };
 
 struct ImportStatus {
   ImportState state = ImportState::kNone;

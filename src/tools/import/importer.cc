@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentSnapshotCount = 4;
 constexpr Duration kTopologyInterval = 500ms;
+constexpr Duration kRecoveryPollInterval = 1s;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kSessionPollInterval = 200ms;
 // `import finish` takes the slots from the importers just before it opens them.
@@ -65,6 +66,15 @@ Task<Status> WatchTopology(RedisCluster& source, const ShardImports& shards) {
         co_return MakeReshardingError(fmt::format("slots {:.200} have moved", moved.ToString()));
       }
     }
+  }
+}
+
+// A writer notices a lost transaction only at the next one of the same slot. Never returns.
+Task<Status> WatchRecoveries(ImportContext& context) {
+  while (true) {
+    co_await context.cluster.runtime.Sleep(kRecoveryPollInterval);
+    const Result<RecoveryEpochs> epochs = co_await context.cluster.fetch_recovery_epochs();
+    if (epochs) context.MergeRecoveryEpochs(*epochs);
   }
 }
 
@@ -122,8 +132,12 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
   CO_RETURN_IF_ERROR(
       co_await BeginFollowing(cluster, SourceKind::kImport, FormatSourceUrl(options.source)));
 
-  ImportContext context{cluster, source, topology.is_cluster, options.spool_directory,
-                        Semaphore(runtime, kMaxConcurrentSnapshotCount)};
+  ImportContext context{cluster,
+                        source,
+                        topology.is_cluster,
+                        options.spool_directory,
+                        Semaphore(runtime, kMaxConcurrentSnapshotCount),
+                        /*recovery_epochs=*/{}};
   ShardImports shards;
   for (size_t index = options.part_index; index < topology.shards.size();
        index += options.part_count) {
@@ -135,7 +149,8 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
   }
   const Status status = co_await Race(
       runtime, RunShards(cluster, shards),
-      Race(runtime, WatchTopology(source, shards), ReportProgress(runtime, shards, listener)));
+      Race(runtime, Race(runtime, WatchTopology(source, shards), WatchRecoveries(context)),
+           ReportProgress(runtime, shards, listener)));
   shards.clear();
   co_return status ? status : co_await ExplainStop(cluster, status.error());
 }

@@ -16,6 +16,10 @@ constexpr Duration kFailureStorageTimeout = 10s;
 
 }  // namespace
 
+void ImportContext::MergeRecoveryEpochs(const RecoveryEpochs& epochs) {
+  for (const auto& [id, epoch] : epochs) recovery_epochs[id] = std::max(recovery_epochs[id], epoch);
+}
+
 ShardImport::ShardImport(ImportContext& context, const RedisShard& shard)
     : context_(context),
       scope_(shard.slots, context.source.location().database),
@@ -57,15 +61,18 @@ Task<Status> ShardImport::Run() {
 Task<Status> ShardImport::AttachWriter() {
   writer_.reset();
   CO_ASSIGN_OR_RETURN(const auto epochs, co_await FetchRecoveryEpochsWithRetry(context_.cluster));
+  context_.MergeRecoveryEpochs(epochs);
+  attached_epochs_ = context_.recovery_epochs;
   CO_ASSIGN_OR_RETURN(auto writer, co_await IngestWriter::Attach(context_.cluster, slots_));
-  const uint64_t digest = ComputeLayoutDigest(slots_, context_.source.location().database, epochs);
+  const uint64_t digest =
+      ComputeLayoutDigest(slots_, context_.source.location().database, attached_epochs_);
   CO_ASSIGN_OR_RETURN(writer_, ShardWriter::Create(runtime(), std::move(writer), slots_, digest));
   progress().primary = primary_;
   co_return {};
 }
 
 Task<Status> ShardImport::PublishPeriodically() {
-  while (true) {
+  while (attached_epochs_ == context_.recovery_epochs) {
     CO_RETURN_IF_ERROR(writer_->ingest_writer().status());
     progress().primary = primary_;
     UpdateProgress();
@@ -73,6 +80,9 @@ Task<Status> ShardImport::PublishPeriodically() {
     writer_->PublishProgress();
     co_await runtime().Sleep(kPublicationInterval);
   }
+  LogWarning("shard {}: a shard of pinkv has been recovered; taking a new snapshot",
+             primary_.ToString());
+  co_return {};
 }
 
 void ShardImport::EstimateRemainingTime() {

@@ -15,12 +15,17 @@ namespace pinkv {
 
 // Shared by the shards of one importer.
 struct ImportContext {
+  // Keeps the higher epochs, because a node's view can be old.
+  void MergeRecoveryEpochs(const RecoveryEpochs& epochs);
+
   const ClusterAccess& cluster;
   RedisCluster& source;
   bool is_source_cluster = false;
   std::string spool_directory;
   // Bounds the spooled snapshots, and the source's simultaneous forks.
   Semaphore snapshot_permits;
+  // After a change, every shard takes a new snapshot.
+  RecoveryEpochs recovery_epochs;
 };
 
 class ShardImport {
@@ -75,6 +80,7 @@ class ShardImport {
   };
 
   Task<Status> AttachWriter();
+  // Succeeds once a recover-shard may have lost imported writes.
   Task<Status> PublishPeriodically();
   void EstimateRemainingTime();
   Task<Status> StoreFailure(Error error);
@@ -83,6 +89,7 @@ class ShardImport {
   Endpoint primary_;
   Notifier primary_changed_;
   std::unique_ptr<ShardWriter> writer_;
+  RecoveryEpochs attached_epochs_;
   std::deque<WorkSample> work_samples_;
 };
 
