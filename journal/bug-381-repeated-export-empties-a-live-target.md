@@ -22,4 +22,8 @@ With that object, `--follow --replace` accepts only an empty target or an unfini
 is left: clients that use an unfinished target while a supervisor repeats `--replace`. Nothing in
 Redis tells their writes from the export's.
 
-Test: `test_repeated_command_keeps_the_writes_of_the_targets_clients`.
+Starting the runbook's export before `import finish` is as bad: it empties the live Redis, and the
+import repeats that in pinkv. The export now refuses a server that has an importer among its replicas.
+
+Tests: `test_repeated_command_keeps_the_writes_of_the_targets_clients` and
+`test_refuses_the_source_of_a_running_import`.

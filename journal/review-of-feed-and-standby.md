@@ -42,4 +42,3 @@ reading, and was not measured again.
 - An activation inside a gap. `departure_search.cc` was only read for that case.
 - Whether a standby that migrates all the time ever finishes the fill of a huge collection. Each
   change of its slots starts that fill again.
-- `export --replace` into the source of an import that has not finished. Nothing refuses it.

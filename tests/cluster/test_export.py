@@ -401,6 +401,14 @@ def test_refuses_a_target_that_evicts_keys(cluster, tmp_path, valkey):
     export.run_export()
 
 
+def test_refuses_the_source_of_a_running_import(cluster, tmp_path, valkey, start_importer):
+    valkey.execute_command("SET", "order", 1)
+    start_importer(cluster, valkey).wait_for_state()
+    export = Export(cluster, tmp_path, [valkey])
+    assert "running `pinkv import`" in export.run_export("--replace", check=False).stderr
+    assert valkey.execute_command("KEYS", "*") == [b"order"]
+
+
 def test_writes_only_to_a_target_that_belongs_to_it(cluster, tmp_path, valkey):
     export = Export(cluster, tmp_path, [valkey])
     assert "belongs to no export" in export.request_finish(check=False).stderr

@@ -23,6 +23,17 @@ Task<Result<std::optional<ExportState>>> ReadState(TargetConnections& connection
   co_return state ? std::optional(std::move(*state)) : std::nullopt;
 }
 
+// The import would repeat the export's deletions in pinkv. The error is transient, because a
+// finished importer takes a moment to leave. A server that refuses CLIENT LIST passes.
+Task<Status> CheckHasNoImport(RedisConnection& connection) {
+  connection.Send({"CLIENT", "LIST", "TYPE", "replica"});
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await connection.ReceiveReply());
+  if (!reply.text().contains(fmt::format(" name={} ", kImportClientName))) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} is the source of a running `pinkv import`; finish or stop that first",
+                      connection.endpoint().ToString());
+}
+
 // Clients use the target of an unfinished export too, if its cluster was lost before the finish.
 Status CheckReplacement(ReplacementPolicy policy, uint64_t key_count, bool has_unfinished_export) {
   const uint64_t state_key_count = has_unfinished_export ? 1 : 0;
@@ -68,6 +79,7 @@ Task<Result<TargetFeatures>> ExportControl::InspectTarget(uint64_t& key_count) {
           "{} has maxmemory-policy {}, so it may drop exported keys; set noeviction",
           shard.primary.ToString(), policy);
     }
+    CO_RETURN_IF_ERROR(co_await CheckHasNoImport(*connection));
     CO_ASSIGN_OR_RETURN(const ReplyView size, co_await connection->Call({"DBSIZE"}));
     key_count += size.integer();
   }

@@ -43,7 +43,7 @@ Task<Result<ReplicaLink::Reply>> ReplicaLink::RequestStream(std::string replicat
 Task<Result<ReplicaLink::Reply>> ReplicaLink::Synchronize(std::string replication_id,
                                                           std::string offset) {
   // An error reply to these only means that the server lacks the option.
-  connection_.Send({"CLIENT", "SETNAME", "pinkv-import"});
+  connection_.Send({"CLIENT", "SETNAME", kImportClientName});
   connection_.Send({"REPLCONF", "capa", "eof", "capa", "psync2"});
   connection_.Send({"REPLCONF", "version", kAnnouncedValkeyVersion});
   for (int index = 0; index < 3; ++index) CO_RETURN_IF_ERROR(co_await connection_.ReceiveReply());

@@ -13,6 +13,9 @@
 
 namespace pinkv {
 
+// The CLIENT SETNAME of an import's replica connections.
+inline constexpr std::string_view kImportClientName = "pinkv-import";
+
 // kUnavailable, kTimeout and kMalformed mean that the connection must be discarded.
 class RedisConnection {
  public:
