@@ -147,7 +147,7 @@ lint-sources: configure $(CONDA)/installed
 	$(CONDA)/bin/ruff format --check
 	$(CONDA)/bin/ruff check
 	$(PYTHON) -m mypy
-	clang-format-22 --dry-run --Werror $(CXX_FILES)
+	@clang-format-22 --dry-run --Werror $(CXX_FILES)
 	tools/check-layers
 	for patch in tests/mutations/*.patch; do git apply --check $$patch || exit 1; done
 

@@ -166,3 +166,11 @@ A model that wrote none of the changes read the diff of `tests` and `tools` sinc
 Seed 16,004,836 failed at bad0215 and later. A primary's activation had met an outage of etcd, so it served provisionally until the request's timeout, and `status` was rightly not healthy.
 `IsSettled` does not look at that, and the check allowed only four heartbeats. It now first waits up to 4 s, as for conditions, until etcd has each serving epoch. Its own limit is unchanged.
 A second reader (model) confirmed that the activation ends by itself after 1.2 s, and accepted the replacement.
+
+## A paused node that had not stopped yet
+
+`test_a_message_of_a_request_without_keys_waits_for_earlier_writes` failed once on a busy machine: a
+message arrived although both replicas were paused. EXEC waits for the connection's earlier replies, so
+the write before it must have committed. SIGSTOP stops a process only once one of its threads has run to
+handle it. In 17 of 300 trials at a load of 40, a thread had not stopped 2 ms after the signal. The test
+is unchanged, and `pause_node` now waits for every thread.

@@ -30,6 +30,14 @@ rm -rf -- "$1"
 """
 
 
+def _is_stopped(pid: int) -> bool:
+    try:
+        stats = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+        return False
+    return all(stat.rpartition(")")[2].split()[0] not in ("R", "S") for stat in stats)
+
+
 class LocalCluster:
     """A context manager for `pinkv local` in a new temporary directory and on reserved ports.
 
@@ -116,7 +124,10 @@ class LocalCluster:
         shutil.rmtree(self.directory / name)
 
     def pause_node(self, name: str) -> None:
-        os.kill(self.get_pid(name), signal.SIGSTOP)
+        """Returns once no thread runs. The others go on until one has handled the signal."""
+        pid = self.get_pid(name)
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: _is_stopped(pid), f"node {name} has stopped", interval=0.001)
 
     def resume_node(self, name: str) -> None:
         os.kill(self.get_pid(name), signal.SIGCONT)
