@@ -77,7 +77,7 @@ void EventLoop::RequestInputWakeup() {
 void EventLoop::TakeInput(Duration unix_time) {
   sockets_.StartTurn();
   if (tick_.StartTurn(Now(), unix_time)) {
-    input_.DispatchInput(tick_.is_staggered());
+    input_.DispatchInput(tick_.is_staggered() && !sockets_.follows_stall());
     sockets_.RecordPoll();
   }
   if (!has_posted_) return;

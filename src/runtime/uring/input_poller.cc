@@ -13,8 +13,6 @@
 namespace pinkv {
 
 constexpr size_t kEventsPerCall = 256;
-// A tick takes no more input until the next one, so this has to cover every busy connection.
-constexpr size_t kMaxEventsPerTurn = 4096;
 
 constexpr uint32_t kMutedEvents = EPOLLRDHUP | EPOLLET;
 constexpr uint32_t kInputEvents = kMutedEvents | EPOLLIN;
@@ -55,7 +53,8 @@ void InputPoller::DispatchNewInput(bool is_staggered) {
   // A pending poll would have completed if there were any.
   if (socket_count_ == 0 || is_polling_) return;
   std::array<epoll_event, kEventsPerCall> events;
-  for (size_t total = 0; total < kMaxEventsPerTurn; total += events.size()) {
+  // The kernel reports sockets in the order of their events, so this covers all that are ready now.
+  for (size_t total = 0; total < socket_count_; total += events.size()) {
     const size_t count = std::max(epoll_wait(epoll_.get(), events.data(), events.size(), 0), 0);
     for (const epoll_event& event : std::span(events).first(count)) {
       __builtin_prefetch(event.data.ptr);

@@ -29,6 +29,7 @@ constexpr size_t kMaxPolledBytesPerTurn = 4 * kMiB;
 // ahead, and the kernel's flow control slows the senders.
 constexpr size_t kMaxPolledInputBytes = 16 * kMiB;
 constexpr size_t kMinReadAheadBytes = 4 * kKiB;
+constexpr Duration kMinStallDuration = 40ms;
 constexpr Duration kKernelTimeResolution = 10ms;
 constexpr Duration kMinBacklogTime = 2 * kKernelTimeResolution;
 // Waking a send thread, and then the loop, costs about as much as four sends.
@@ -137,7 +138,7 @@ class UringConnection final : private InputHandler,
   void ReadInput() {
     std::vector<char>& buffer = group_.receive_buffer_;
     while (has_unread_input_ && input_.unpublished_size() < GetReadAheadLimit()) {
-      if (group_.turn_input_bytes_ >= kMaxPolledBytesPerTurn) return group_.SkipSocket(*this);
+      if (!MayReadInThisTurn()) return group_.SkipSocket(*this);
       const size_t size = std::min(buffer.size(), GetReadAheadLimit());
       const ssize_t count = recv(descriptor_.get(), buffer.data(), size, MSG_DONTWAIT);
       if (count == 0 || (count < 0 && errno != EAGAIN)) return FinishInput(count == 0 ? 0 : errno);
@@ -150,6 +151,11 @@ class UringConnection final : private InputHandler,
       CountPolledInput(counted_input_bytes_ + count);
     }
     if (has_unread_input_) timer_.RecordThrottling();
+  }
+
+  bool MayReadInThisTurn() const {
+    return group_.turn_input_bytes_ < kMaxPolledBytesPerTurn ||
+           (group_.follows_stall_ && input_.unpublished_size() == 0);
   }
 
   // The limit grows with an incomplete request, which its reader charges to a memory limit.
@@ -462,11 +468,16 @@ std::unique_ptr<Socket> UringSocketGroup::MakeSocket(FileDescriptor descriptor, 
 
 void UringSocketGroup::StartTurn() {
   turn_input_bytes_ = 0;
-  while (!skipped_.empty() && turn_input_bytes_ < kMaxPolledBytesPerTurn) {
-    auto& connection = static_cast<UringConnection&>(skipped_.front());
-    skipped_.pop_front();
+  follows_stall_ = runtime_.Now() - std::exchange(turn_time_, runtime_.Now()) >= kMinStallDuration;
+  // A socket that is skipped again joins `skipped_`.
+  IntrusiveList<SkippedSocket> due;
+  due.swap(skipped_);
+  while (!due.empty() && (follows_stall_ || turn_input_bytes_ < kMaxPolledBytesPerTurn)) {
+    auto& connection = static_cast<UringConnection&>(due.front());
+    due.pop_front();
     connection.HandleInput(/*is_closing=*/false);
   }
+  skipped_.splice(skipped_.begin(), due);
 }
 
 void UringSocketGroup::RecordPoll() {

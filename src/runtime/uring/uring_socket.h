@@ -32,6 +32,9 @@ class UringSocketGroup {
   void StartTurn();
   // Called after each dispatch of the poller.
   void RecordPoll();
+  // True if the previous turn was long ago. Every socket with input must then notify its receiver
+  // in this turn, before the timers that would take the stall for a pause of the sender.
+  bool follows_stall() const { return follows_stall_; }
   bool has_skipped_input() const { return !skipped_.empty(); }
 
   // Prepares the operations of up to `max_socket_count` sockets, latest request first: replication
@@ -66,6 +69,8 @@ class UringSocketGroup {
   std::vector<char> receive_buffer_ = std::vector<char>(64 * kKiB);  // For polled sockets.
   MonotonicTime last_poll_time_;  // All input that had arrived by then has been dispatched.
   MonotonicTime last_dispatch_time_;
+  MonotonicTime turn_time_;
+  bool follows_stall_ = false;
   size_t turn_input_bytes_ = 0;
   size_t polled_input_bytes_ = 0;  // In the buffers of the polled sockets.
   IntrusiveList<SkippedSocket> skipped_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <array>
 #include <deque>
 
+#include "runtime/posix/posix.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace pinkv {
@@ -110,6 +112,21 @@ TEST_F(InputPollerTest, EndOfInputIsNotPostponed) {
   for (SocketPair& socket : sockets) shutdown(socket.client.get(), SHUT_WR);
   RunTick(/*is_staggered=*/true, /*sender_count=*/0);
   EXPECT_TRUE(std::ranges::all_of(sockets, &SocketPair::has_closed));
+}
+
+// The socket group dates the silence of every other socket with that dispatch.
+TEST_F(InputPollerTest, OneDispatchServesThousandsOfReadySockets) {
+  struct CountingHandler final : InputHandler {
+    void HandleInput(bool /*is_closing*/) override { ++call_count; }
+    size_t call_count = 0;
+  } handler;
+  ASSERT_TRUE(RaiseOpenFileLimit());
+  std::deque<FileDescriptor> events;
+  while (events.size() < 5000) {
+    ASSERT_TRUE(poller.AddSocket(events.emplace_back(eventfd(1, EFD_CLOEXEC)).get(), handler));
+  }
+  poller.DispatchInput(/*is_staggered=*/false);
+  EXPECT_EQ(handler.call_count, events.size());
 }
 
 TEST_F(InputPollerTest, RemovedSocketLosesItsPostponedInput) {

@@ -237,6 +237,63 @@ TEST(UringRuntimeTest, MessagesThatArrivedDuringPausePrecedeTheirTimeouts) {
       receiver->RunTask(RunConcurrently(*receiver, kConnectionCount, kConnectionCount, receive)));
 }
 
+// Otherwise the timer that ends a refused pipeline would precede the rest of that pipeline.
+void ExpectPolledInputToPrecedeTimeoutsAfterAPause(size_t connection_count, size_t byte_count,
+                                                   bool is_staggered) {
+  const auto receiver = UringRuntime::Create({.tick_interval = is_staggered ? 2ms : 0ms,
+                                              .send_thread_count = 1,
+                                              .min_offload_load = 0})
+                            .value();
+  const auto sender = UringRuntime::Create().value();
+  const auto listener = receiver->network().Listen({"127.0.0.1", 0}).value();
+  std::vector<std::unique_ptr<Socket>> clients;
+  std::vector<std::unique_ptr<Socket>> servers;
+  for (size_t index = 0; index < connection_count; ++index) {
+    clients.push_back(
+        sender->RunTask(sender->network().Connect({"127.0.0.1", listener->port()})).value());
+    servers.push_back(receiver->RunTask(listener->Accept()).value());
+    servers.back()->DeferInputToTick();
+  }
+  const auto send_to_all = [&](size_t size) {
+    for (const auto& client : clients) {
+      client->Send(std::string(size, 'x'));
+      EXPECT_TRUE(sender->RunTask(client->WaitForOutput(0)));
+    }
+  };
+  Duration timeout = 10s;
+  const auto receive = [&](size_t index) {
+    return WithTimeout(*receiver, timeout, servers[index]->Receive());
+  };
+  const auto receive_from_all = [&] {
+    return RunConcurrently(*receiver, connection_count, connection_count, receive);
+  };
+  const auto send_and_pause = [&]() -> Task<> {
+    co_await receiver->WaitForEndOfTurn();
+    send_to_all(byte_count);
+    std::this_thread::sleep_for(100ms);
+  };
+  const auto exchange_input = [&]() -> Task<Status> {
+    InputTick& tick = *receiver->FindInputTick();
+    while (tick.is_staggered() != is_staggered) {
+      send_to_all(1);
+      CO_RETURN_IF_ERROR(co_await receive_from_all());
+      tick.RecordRequests(connection_count);
+    }
+    timeout = 50ms;
+    const SpawnedTask pause(*receiver, send_and_pause());
+    co_return co_await receive_from_all();
+  };
+  EXPECT_TRUE(receiver->RunTask(exchange_input()));
+}
+
+TEST(UringRuntimeTest, StaggeredInputThatArrivedDuringAPausePrecedesItsTimeout) {
+  ExpectPolledInputToPrecedeTimeoutsAfterAPause(64, 1, /*is_staggered=*/true);
+}
+
+TEST(UringRuntimeTest, InputBeyondATurnsBudgetThatArrivedDuringAPausePrecedesItsTimeout) {
+  ExpectPolledInputToPrecedeTimeoutsAfterAPause(300, 24 * kKiB, /*is_staggered=*/false);
+}
+
 TEST(UringRuntimeTest, DestructionClosesEveryDescriptor) {
   const auto count_descriptors = [] {
     return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));

@@ -56,6 +56,42 @@ TEST(SectionListTest, SelectsTheSameSectionsAsAnArray) {
   }
 }
 
+TEST(SectionDirectoryTest, DecodingAndDroppingSlotsPreserveEachSection) {
+  SeededRandom random(1);
+  for (int round = 0; round < 60; ++round) {
+    SlotSet dropped_slots;
+    for (int count = round % 5; count > 0; --count) {
+      const auto draw_slot = [&] {
+        const uint64_t slot = std::clamp<uint64_t>(random.DrawBelow(2 * kSlotCount), kSlotCount / 2,
+                                                   3 * kSlotCount / 2 - 1);
+        return SlotId{static_cast<uint16_t>(slot - kSlotCount / 2)};
+      };
+      const auto [first, last] = std::minmax({draw_slot(), draw_slot()});
+      dropped_slots = dropped_slots | SlotSet(first, count % 2 == 0 ? first : last);
+    }
+    SectionDirectory directory;
+    SectionDirectory expected;
+    for (SlotId slot; slot.value < kSlotCount; ++slot.value) {
+      if (random.DrawBelow(1U << round % 16) != 0) continue;
+      const Section section{slot, directory.GetDataEnd(), random.DrawBelow(7) * kChunkBytes / 2,
+                            random.DrawBits() >> random.DrawBelow(64)};
+      const bool is_kept = !dropped_slots.Contains(slot);
+      directory.sections.push_back(section);
+      if (is_kept) expected.sections.push_back(section);
+      for (uint64_t count = CountChunks(section.size); count > 0; --count) {
+        directory.chunk_checksums.push_back(random.DrawBits());
+        if (is_kept) expected.chunk_checksums.push_back(directory.chunk_checksums.back());
+      }
+    }
+    const SectionDirectory decoded = SectionDirectory::Decode(directory.Encode()).value();
+    ASSERT_EQ(ListFields(decoded.sections), ListFields(directory.sections));
+    ASSERT_EQ(decoded.chunk_checksums, directory.chunk_checksums);
+    const SectionDirectory remaining = decoded.DropSlots(dropped_slots);
+    ASSERT_EQ(ListFields(remaining.sections), ListFields(expected.sections));
+    ASSERT_EQ(remaining.chunk_checksums, expected.chunk_checksums);
+  }
+}
+
 TEST(SectionListTest, SmallSectionsTakeFiveBytes) {
   SectionDirectory directory;
   for (SlotId slot; slot.value < kSlotCount; ++slot.value) {
