@@ -43,12 +43,18 @@ OverloadDetector& LoadShedder::GetDetector() const {
 
 bool LoadShedder::IsMultiplexer() const { return required_pause_ <= kMaxMultiplexerPause; }
 
+// Unless more input arrives.
+MonotonicTime LoadShedder::GetPipelineEndTime() const {
+  return timer_->published().read_time + required_pause_ + kHoldMargin;
+}
+
 void LoadShedder::EndWaitForInput() {
   has_unanswered_requests_ = replies_.reply_count() > 0;
   wait_end_time_ = port_.context.runtime.Now();
   if (refused_slots_.empty()) [[likely]]
     return;
   sent_reply_count_at_wait_end_ = replies_.CountSentReplies();
+  send_time_at_wait_end_ = replies_.last_send_time();
   if (partial_request_bytes_ == 0) replies_.ReleaseHeldReply();
 }
 
@@ -64,6 +70,9 @@ void LoadShedder::EndReceive() {
     starts_pipeline_ = !has_unanswered_requests_;
     is_batch_refused_ = false;
   }
+  // The rest of a refused pipeline has released the refusal, and may get none of its own.
+  if (!refused_slots_.empty() && has_unanswered_requests_ && !IsMultiplexer()) [[unlikely]]
+    replies_.HoldRunningReply(GetPipelineEndTime());
   sent_reply_count_at_receive_ = replies_.CountSentReplies();
 }
 
@@ -82,7 +91,7 @@ void LoadShedder::UpdateRequiredPause(const InputTimes& times) {
 
 void LoadShedder::EndRefusals(const InputTimes& times) {
   if (times.silence < required_pause_) return;
-  const bool is_new_input = times.first_arrival_time == wait_end_time_;
+  const bool is_new_input = times.first_arrival_time >= send_time_at_wait_end_;
   const uint64_t sent_count =
       is_new_input ? sent_reply_count_at_wait_end_ : sent_reply_count_at_receive_;
   refused_slots_.RemoveSentRefusals(sent_count);
@@ -214,10 +223,9 @@ void LoadShedder::RecordRefusal(std::optional<SlotId> slot, const Refusal& refus
     refused_slots_.AddRefusal(slot, replies_.CountSentReplies() + replies_.reply_count());
   }
   if (required_pause_ == 0s) return;
-  const InputTimes& times = timer_->published();
-  MonotonicTime deadline = times.read_time + required_pause_ + kHoldMargin;
+  MonotonicTime deadline = GetPipelineEndTime();
   if (is_input_late_ && !IsMultiplexer()) {
-    deadline = std::max(deadline, times.first_arrival_time + kLateRefusalDelay);
+    deadline = std::max(deadline, timer_->published().first_arrival_time + kLateRefusalDelay);
   }
   replies_.HoldRunningReply(deadline);
 }

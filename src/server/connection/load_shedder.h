@@ -12,7 +12,8 @@
 // reply, and it must not hold the replies of a multiplexer, so its pipeline is tracked here. It
 // covers the later requests on its slot until it has been sent, and the input has then resumed
 // after a pause of `required_pause_`. To let an immediate retry through, the last refusal is held
-// for that pause, but only until more input arrives. See journal/admission-control.md.
+// for that pause. More input releases it, and has its first reply held instead. See
+// journal/admission-control.md.
 #pragma once
 
 #include <cstdint>
@@ -64,6 +65,7 @@ class LoadShedder {
 
  private:
   bool IsMultiplexer() const;
+  MonotonicTime GetPipelineEndTime() const;
   bool MayReadDisk(const Request& request) const;
   void UpdateRequiredPause(const InputTimes& times);
   void EndRefusals(const InputTimes& times);
@@ -97,6 +99,7 @@ class LoadShedder {
   // The state at EndWaitForInput.
   MonotonicTime wait_end_time_;
   uint64_t sent_reply_count_at_wait_end_ = 0;
+  MonotonicTime send_time_at_wait_end_;
   bool has_unanswered_requests_ = false;
   bool was_paused_ = false;  // Before the next batch.
   RefusedSlots refused_slots_;

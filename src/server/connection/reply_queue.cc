@@ -154,8 +154,8 @@ void ReplyQueue::RememberRedirect(SlotId slot, const Refusal& refusal) {
 }
 
 void ReplyQueue::BeginReceive() {
-  refusals_.BeginReceive(/*has_partial_request=*/!socket_.input().empty());
   if (refusals_.is_draining()) finished_.NotifyAll();
+  refusals_.BeginReceive(/*has_partial_request=*/!socket_.input().empty());
 }
 
 void ReplyQueue::HoldRunningReply(MonotonicTime deadline) {
@@ -352,6 +352,7 @@ void ReplyQueue::SendPassedReplies() {
   }
   if (sample_count > 0) RecordLatencies(sample_count);
   if (size == 0) return;
+  last_send_time_ = context_.runtime.Now();
   socket_.Send(std::string_view(bytes_).substr(sent_size_, size));
   sent_size_ += size;
   DiscardSentReplies();

@@ -76,6 +76,8 @@ class ReplyQueue final : private BarrierWatcher {
   }
   // True if no input has arrived for kExpiredRefusalRetention after such a redirect's pipeline.
   bool IsSilentSinceRedirect() const { return has_redirect_ && refusals_.empty(); }
+  // Of the last reply that was sent unchanged and in one piece, as a refusal of an overload is.
+  MonotonicTime last_send_time() const { return last_send_time_; }
   bool is_draining_input() const { return refusals_.is_draining(); }
   // Called around each wait for input.
   void BeginReceive();
@@ -83,6 +85,7 @@ class ReplyQueue final : private BarrierWatcher {
     refusals_.EndReceive();
     if (refusals_.empty()) has_redirect_ = false;
   }
+  void CountInputPauses(Duration pause_sum) { refusals_.CountInputPauses(pause_sum); }
   // See ClientState.
   bool HasBarrierBefore(WriterGeneration generation) const {
     return last_barrier_generation_ < generation && CountSentReplies() < barrier_end_number_;
@@ -241,6 +244,7 @@ class ReplyQueue final : private BarrierWatcher {
   uint64_t write_end_number_ = 0;
   WriterGeneration last_barrier_generation_ = 0;
   std::optional<uint64_t> held_reply_number_;
+  MonotonicTime last_send_time_;
   MonotonicTime hold_deadline_;
   // For the reply being written, and for the finished ones until the client has read them.
   MemoryReservation writer_reservation_{context_.counters.client_memory};

@@ -121,7 +121,14 @@ void RequestPipeline::EndWaitForInput() {
 }
 
 void RequestPipeline::EndReceive() {
-  if (!session_.has_paused_input) EndWaitForInput();
+  if (!session_.has_paused_input) {
+    EndWaitForInput();
+  } else if (const InputTimer* timer = socket_.FindInputTimer()) {
+    const InputTimes& times = timer->published();
+    if (!times.is_throttled) {
+      session_.replies.CountInputPauses(times.last_arrival_time - times.first_arrival_time);
+    }
+  }
   session_.has_paused_input = false;
   if (port_.scheduler.IsCongested()) socket_.SetInputPaused(true);
   has_unrecorded_input_ = true;

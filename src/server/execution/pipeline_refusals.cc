@@ -89,21 +89,25 @@ void PipelineRefusals::RenewRedirects(const Endpoint& own_endpoint) {
 void PipelineRefusals::BeginReceive(bool has_partial_request) {
   receive_start_time_ = executor_.Now();
   has_partial_request_ = has_partial_request;
+  // The next input may be there already, and would then withdraw the deadline.
+  if (is_draining_ && drain_gap_ == 0s) FinishDraining();
   if (!empty()) UpdateIdleTime();
 }
 
 void PipelineRefusals::EndReceive() {
   if (!has_partial_request_) {
     sent_reply_count_at_input_ = sent_reply_count_;
-    if (is_draining_) {
-      const Duration gap = executor_.Now() - *receive_start_time_;
-      drain_gap_ -= std::min(drain_gap_, gap / kDrainGapDivisor);
-    }
+    CountInputPauses(executor_.Now() - *receive_start_time_);
   }
   if (!empty()) UpdateIdleTime();
   is_renewed_ = false;
   receive_start_time_.reset();
   idle_start_time_.reset();
+}
+
+void PipelineRefusals::CountInputPauses(Duration pause_sum) {
+  if (!is_draining_ || has_partial_request_) return;
+  drain_gap_ -= std::min(drain_gap_, pause_sum / kDrainGapDivisor);
 }
 
 MonotonicTime PipelineRefusals::GetDrainDeadline() const {

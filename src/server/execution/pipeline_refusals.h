@@ -57,6 +57,8 @@ class PipelineRefusals {
   // Called around each wait for input.
   void BeginReceive(bool has_partial_request);
   void EndReceive();
+  // For the pauses of the sender during which the connection did not wait for input.
+  void CountInputPauses(Duration pause_sum);
   // Called with the number of replies sent so far, and periodically unless empty().
   void RecordSentReplies(uint64_t reply_count) {
     sent_reply_count_ = reply_count;

@@ -210,6 +210,38 @@ TEST_F(OverloadTest, PausedConnectionsKeepTheOrderOfTheirRequests) {
   EXPECT_FALSE(scheduler.IsCongested());
 }
 
+// On a congested port its next input is always there already, so it never seems to pause.
+TEST_F(OverloadTest, CongestedPortReleasesTheHeldRepliesOfAMultiplexer) {
+  constexpr size_t kHeldKeyCount = 16;
+  constexpr size_t kStepsPerScript = 800;
+  ConnectClients(1400);
+  TestClient connection = Connect(GetPrimary());
+  ASSERT_EQ(connection.Call("PING"), "PONG");
+  ClientSession& session = GetNewestSession(GetPrimary());
+  PollingClient multiplexer(std::move(connection), machine_);
+  session.RecordRefusal(ComputeSlot("b"), Refusal::ForCause("a test"), /*starts_draining=*/true);
+  int congested_step_count = 0;
+  int answer_count = 0;
+  for (size_t step = 0; step < clients_.size(); ++step) {
+    const auto get_key = [&](size_t index) {
+      return fmt::format(" {{b}}{}:{}", step / kStepsPerScript, index % kHeldKeyCount);
+    };
+    if (step % kStepsPerScript == 0) {
+      std::string script = fmt::format("EVAL_RO repeat\tuntil\tfalse {}", kHeldKeyCount);
+      for (size_t index = 0; index < kHeldKeyCount; ++index) script += get_key(index);
+      waiters_.emplace_back(Connect(GetPrimary())).Send(script);
+      simulation_.RunFor(5ms);
+    }
+    for (int count = 0; count < 32; ++count) clients_[step].Send("DEL" + get_key(step));
+    multiplexer.Send("PING");
+    simulation_.RunFor(1ms);
+    congested_step_count += session.port.scheduler.IsCongested();
+    while (multiplexer.TakeAnswer()) ++answer_count;
+  }
+  EXPECT_GT(congested_step_count, 1000);
+  EXPECT_GT(answer_count, 900);
+}
+
 // Bug 173. Each of these reads has been admitted before the first one adds its reply.
 TEST_F(OverloadTest, RunningReadsAreRefusedOnceSmallBuffersAreFull) {
   simulation_.network().options().socket_buffer_bytes = 16 * kKiB;
@@ -270,6 +302,17 @@ TEST_F(OverloadTest, RefusalCoversThePipelineOfASenderThatStalls) {
   }
   EXPECT_THAT(ReceiveReplies(client, 4), ElementsAre(GetRefusalText(), "1", "2", GetRefusalText()));
   EXPECT_EQ(client.Call("GET b"), "300");
+}
+
+TEST_F(OverloadTest, ImmediateRetryExecutesAfterAPipelineThatArrivedInParts) {
+  OverloadKey();
+  TestClient client = Connect(GetPrimary());
+  client.Send("INCR b");
+  simulation_.RunFor(10ms);
+  ReleaseKey();
+  client.Send("INCR c");
+  EXPECT_THAT(ReceiveReplies(client, 2), ElementsAre(GetRefusalText(), "1"));
+  EXPECT_EQ(client.Call("INCR b"), "301");
 }
 
 TEST_F(OverloadTest, RefusalDoesNotHoldTheRepliesOfAMultiplexer) {
