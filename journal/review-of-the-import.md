@@ -16,7 +16,10 @@ Valkey 9.1 and Redis 8.8. Comparisons covered every key, member and deadline. Th
 
 ## What held
 
-- About 190 random faults under 450,000 writes, half on each server, in clusters of three shards:
+- `tests/cluster/test_cutover.py` has scripts, queues and crashes on both sides, and `bench/import` has the
+  leaderboard of 10 million members. One run combined them: that test, with such a leaderboard under
+  ZINCRBY, default segment sizes and longer timeouts. It passed in 302 s after 281,000 writes.
+- About 290 random faults under 800,000 writes, in three runs on clusters of three shards, one after the fixes:
   restarts of two importers, failovers and takeovers of the source, cut links, FLUSHALL, and migrations
   and crashes in pinkv. One run had compression and checksums off.
 - 3,190 keys whose deadlines passed while their renewals waited for a stopped importer. They went
