@@ -138,3 +138,10 @@ five reached their IOPS cap, a primary returned, their flags cleared, and it lef
 130 s, each to a cold cache. The thresholds of a tenth and a quarter are no hysteresis, because the move
 itself takes the share from one side to the other. A node now counts against an evacuation for 30
 minutes after its last overload. Never evacuating again would keep a bulk load's overload for good.
+
+**That alone was wrong too.** In the next run a VM lost 1.9 cores, the warm-up had overloaded the
+others, and its shard fell 30 s behind for six minutes. A relief then moved its slots, where a handover
+would have done. A saturated primary now leaves a starved node at any overload, and none returns there
+for 30 minutes. That gives up little: a starved node without a primary still served 890 reads/s for the
+others, against 1,300 to 1,550 with one. The unit test showed that the move still had no target, because
+the limit on its load came only from the nodes that were not overloaded, and those had one primary each.

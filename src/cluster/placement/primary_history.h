@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -24,13 +24,29 @@ class PrimaryHistory {
   Duration GetRolesAge(const std::string& node) const { return GetAge(roles_, node); }
   Duration GetOverloadFlagAge(const std::string& node) const { return GetAge(flags_, node); }
   // Whether a view of the last `duration` had the node's flag set.
-  bool WasOverloadedWithin(const std::string& node, Duration duration) const;
+  bool WasOverloadedWithin(const std::string& node, Duration duration) const {
+    return overloads_.WasSetWithin(node, now_, duration);
+  }
+  // Whether one showed it starved of CPU, and with a saturated primary.
+  bool HasFallenBehindWithin(const std::string& node, Duration duration) const {
+    return starved_saturations_.WasSetWithin(node, now_, duration);
+  }
 
  private:
   template <typename Value>
   struct Observation {
     Value value;
     MonotonicTime change_time;
+  };
+
+  class FlagHistory {
+   public:
+    void Record(const std::string& node, bool is_set, MonotonicTime now);
+    bool WasSetWithin(const std::string& node, MonotonicTime now, Duration duration) const;
+
+   private:
+    // Has the nodes whose flag was ever set, and nullopt while it is.
+    std::map<std::string, std::optional<MonotonicTime>> clear_times_;
   };
 
   template <typename Key, typename Value>
@@ -52,7 +68,8 @@ class PrimaryHistory {
   std::map<ShardId, Observation<uint64_t>> loads_;
   std::map<std::string, Observation<Roles>> roles_;
   std::map<std::string, Observation<bool>> flags_;
-  std::set<std::string> ever_overloaded_nodes_;
+  FlagHistory overloads_;
+  FlagHistory starved_saturations_;
 };
 
 }  // namespace pinkv

@@ -38,6 +38,8 @@ constexpr size_t kMaxEvacuationOverloadPercent = 10;
 constexpr size_t kMinReturnOverloadPercent = 25;
 // Their return ends the overload, so an overload prevents their leaving for this long afterwards.
 constexpr Duration kEvacuationDelay = 30min;
+// A saturated primary leaves a starved node at any overload, and none returns for this long.
+constexpr Duration kReturnDelay = 30min;
 
 // With `history`, it includes the nodes that were overloaded within kEvacuationDelay.
 size_t ComputeOverloadPercent(const ClusterView& view, const PrimaryHistory* history) {
@@ -138,19 +140,25 @@ class PrimarySpreader {
   }
 
   bool MayGetPrimaries(const NodeRecord& node) const {
-    return overload_percent_ > kMinReturnOverloadPercent ? CanServePrimaries(node)
-                                                         : AcceptsPrimaries(node);
+    const bool may_be_starved =
+        overload_percent_ > kMinReturnOverloadPercent &&
+        (history_ == nullptr || !history_->HasFallenBehindWithin(node.name, kReturnDelay));
+    return may_be_starved ? CanServePrimaries(node) : AcceptsPrimaries(node);
   }
 
-  // A target may get about as much load as many healthy nodes already carry.
+  // A target may get about as much load as many nodes that are not starved already carry.
   std::vector<Move> FindMovesOffStarvedNode(size_t source) const {
     if (history_ == nullptr || !graph_.nodes()[source].record->is_cpu_starved ||
-        recent_overload_percent_ > kMaxEvacuationOverloadPercent) {
+        (recent_overload_percent_ > kMaxEvacuationOverloadPercent && !HasSaturatedShard(source))) {
       return {};
     }
     std::vector<int64_t> loads;
     for (const PrimaryLoadGraph::Node& node : graph_.nodes()) {
-      if (AcceptsPrimaries(*node.record)) loads.push_back(node.load);
+      // Without the overloaded ones, no node would count that has two primaries at an IOPS cap.
+      if (AcceptsPrimaries(*node.record) ||
+          (node.record->is_overloaded && !node.record->is_cpu_starved)) {
+        loads.push_back(node.load);
+      }
     }
     if (loads.empty()) return {};
     const auto quartile = loads.begin() + std::ssize(loads) * 3 / 4;

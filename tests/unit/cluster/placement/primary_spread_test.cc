@@ -176,6 +176,20 @@ TEST_F(PrimarySpreadTest, StarvedNodeKeepsItsPrimaryLongAfterTheOthersWereOverlo
   EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
 }
 
+TEST_F(PrimarySpreadTest, SaturatedPrimaryLeavesAStarvedNodeAndNoneReturnsSoon) {
+  CreateShards({"abc", "bac", "cab", "cab", "dab", "dab", "eab", "fab"});
+  GetNode("a").is_cpu_starved = GetNode("c").is_overloaded = GetNode("d").is_overloaded = true;
+  AdvanceTime(1min);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  GetPlacement(0).saturated_epoch = {1};
+  AdvanceTime(1s);
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>b"));
+  AdvanceTime(25min);
+  EXPECT_THAT(MovePrimaries(), IsEmpty());
+  AdvanceTime(10min);
+  EXPECT_THAT(MovePrimaries(), ElementsAre("0>a"));
+}
+
 TEST_F(PrimarySpreadTest, NoiseInTheLoadsMovesNothing) {
   CreateShards({"abc", "edf", "cae", "bdf", "fab", "dce", "afe", "bdc"});
   std::mt19937 random(1);
