@@ -1,4 +1,4 @@
-# The release at scale
+#The release at scale
 
 ## Questions for more than one machine
 
@@ -17,3 +17,4 @@ with compilers, so it shows no latency. The [earlier runs](where-the-time-goes.m
 6. On one idle 32-core VM: do 180 nodes pass a lost zone, an etcd outage, moves and a resize? Three
    attempts beside compilers got about five cores, of which the idle nodes need four. And is a hot
    shard of 1 GB within the gates without a network?
+7. After the fixes: questions 1 to 5 again, on separate clusters that run at the same time.

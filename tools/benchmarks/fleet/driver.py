@@ -130,13 +130,16 @@ class Driver:
 
     def _scan_data(self, *flags: str) -> Results:
         with ExitStack() as resources:
-            # The shards whose generators end last would count as hot.
-            if self._barrier.is_first_host:
-                self._run_balancer_command("pause")
-                resources.callback(self._run_balancer_command, "resume")
+            self._pause_balancer(resources)
             self._generators.start_processes(resources, *_SCAN_FLAGS, *flags)
             reports = self._gather_reports()
         return self._check_answers(reports)
+
+    def _pause_balancer(self, resources: ExitStack) -> None:
+        """In a closed loop, the shards of the fastest or the last generators would count as hot."""
+        if self._barrier.is_first_host:
+            self._run_balancer_command("pause")
+            resources.callback(self._run_balancer_command, "resume")
 
     def _run_balancer_command(self, action: str) -> None:
         """Version 0.4 has no balancer, and fails the command."""
@@ -212,6 +215,7 @@ class Driver:
         with ExitStack() as resources:
             monitor = Monitor(self._fleet, resources)
             monitor.start_probes(self._server_indexes)
+            self._pause_balancer(resources)
             resources.enter_context(self._run_load(0))
             deadline = time.monotonic() + max_seconds
             miss_rates = [float("inf")]
