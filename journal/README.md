@@ -15,6 +15,7 @@ today's.
 - [Lazy key locks](key-locks.md)
 - [Several event loops on one thread](loop-packing.md)
 - [Cache misses on one large collection](member-prefetch.md)
+- [Paused input](paused-input.md)
 - [Cold reads from other copies](peer-reads.md)
 - [The request executor](request-executor.md)
 - [Sending on other cores](send-threads.md)
@@ -161,6 +162,7 @@ today's.
 - [The change feed: annotations, the follower and its cursor](change-feed.md)
 - [The export to Redis](export.md)
 - [Slots that follow an outside source](following.md)
+- [Importing from a live Redis](import.md)
 - [A standby cluster](standby.md)
 
 ## Operations
@@ -199,6 +201,7 @@ today's.
 - [The reproductions of earlier bugs, on 0.5](review-of-earlier-reproductions.md)
 - [Review of the logged membership and the recovery defaults](review-of-elections-and-recovery.md)
 - [Review of failover and starts without etcd](review-of-failover-without-etcd.md)
+- [Review of the change feed, the export and the standby](review-of-feed-and-standby.md)
 - [Review of lists, blocking commands and streams](review-of-lists-and-streams.md)
 - [Review of lost slots, the salvage and the safer defaults](review-of-lost-slots-and-defaults.md)
 - [Histories during outages of etcd and overloads](review-of-outage-histories.md)
@@ -207,9 +210,11 @@ today's.
 - [Review of pub/sub, client tracking and field deadlines](review-of-pushes-and-field-deadlines.md)
 - [Review of the range repair, the conversion and format level 5](review-of-range-repair-and-formats.md)
 - [Review of range tombstones, bitmaps and the Lua libraries](review-of-ranges-and-bitmaps.md)
-- [Review of the learner's takeover, disk space, the migration's tail and the recovery fence](review-of-takeover-and-disk-space.md)
-- [Review of the serving path](review-of-the-serving-path.md)
 - [Review of stored votes, claims of a stop and shorter migration runs](review-of-stored-votes-and-shorter-runs.md)
+- [Review of the learner's takeover, disk space, the migration's tail and the recovery fence](review-of-takeover-and-disk-space.md)
+- [Review of the import](review-of-the-import.md)
+- [Review of the input path](review-of-the-input-path.md)
+- [Review of the serving path](review-of-the-serving-path.md)
 - [Review of the sync by slot range](review-of-the-sync-by-slot-range.md)
 - [Review of the request executor and the fixes of bugs 8, 291 and 311](review-of-watches-and-pipelines.md)
 
@@ -599,3 +604,16 @@ today's.
 - [376: a closed witness outside the placement got no successor](bug-376-closed-witness-has-no-successor.md)
 - [377: a full seed port refused probes again](bug-377-probe-refused-by-a-full-port.md)
 - [378: a slot moved to a shard that had just followed a clock step](bug-378-migration-across-a-clock-step.md)
+- [379: a corrected clock expired imported keys at the finish](bug-379-clock-correction-expires-imported-keys.md)
+- [380: a successor refused to count beside a lost primary](bug-380-successor-waits-for-a-lost-primary.md)
+- [381: a repeated export empties a target that clients use](bug-381-repeated-export-empties-a-live-target.md)
+- [382: an export misses the loss of a slot's clear](bug-382-export-misses-a-lost-clear.md)
+- [383: a planned switch drops the writes of outdated slots](bug-383-forced-promotion-with-outdated-slots.md)
+- [384: an import took one of two primaries, and its finish succeeded](bug-384-import-takes-one-of-two-primaries.md)
+- [385: a repeated `import finish` succeeded without the source's later writes](bug-385-repeated-finish-ignores-later-writes.md)
+- [386: a standby of a standby has wrong keys](bug-386-standby-of-a-standby.md)
+- [387: an empty shard removed itself before the planner admitted the removal](bug-387-empty-shard-removed-before-admission.md)
+- [390: after a stall of the server, timers preceded input that had arrived](bug-390-timer-precedes-input-after-a-stall.md)
+- [391: a congested port held all replies of a multiplexer](bug-391-congested-port-holds-a-multiplexers-replies.md)
+- [392: an immediate retry was refused again](bug-392-immediate-retry-is-refused-again.md)
+- [393: a standby keeps the keys that expired during an outage](bug-393-standby-keeps-keys-that-expired-in-an-outage.md)
