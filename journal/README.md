@@ -192,6 +192,7 @@ today's.
 ## Reviews and checks
 
 - [Bugs, and what found them](bugs-found.md)
+- [The independent check of 0.5](independent-check-0.5.md)
 - [Every command's longest step](command-audit.md)
 - [Losses that the documents described](described-losses.md)
 - [Reading the code against what it relies on](external-contracts.md)
