@@ -85,6 +85,7 @@ Neither collapsed, the goodput was level within 3 s of the fault, and the latenc
 the sale. Both miss 90%. The disks are at their cap throughout, so the loss is the additional reads. We did
 not separate reads for requests that are then refused from caches that client buffers shrink. The second
 run had a starved VM and moved primaries, so it suggests a regression and does not prove one.
+[Bug 391](bug-391-congested-port-holds-a-multiplexers-replies.md) was fixed after it and fits its stall; the sale did not run again.
 
 ## A hot shard of 1 GB
 
