@@ -92,7 +92,7 @@ run had a starved VM and moved primaries, so it suggests a regression and does n
 | Setting | Relief | After 60 s |
 | --- | --- | --- |
 | The throttled fleet at 3,000 writes/s per shard (31a081f2) | From 24 to 86 s, 1.2 GB | Requests timed out until 80 s. A load host's echo had a p99 of 45 ms from 24 s on, so the p99 of 95 ms afterwards says little. |
-| `bench/sale` on an idle 32-core VM (5912bb54) | Two, from 4 to 71 s, 1.1 GB | All answered, at a p99 of 983 ms |
+| `bench/sale` on an idle 32-core VM (be6613d7 with the fixes up to fd7ecb23) | Two, from 4 to 71 s, 1.1 GB | All answered, at a p99 of 983 ms |
 | Two at once on that VM (fd7ecb23), one with `min-transfer-rate` at 40 MB | **One already during the moving hot spots,** in both | All answered, at a p99 of 43 and 35 ms, against 25 and 56 under even load |
 | 300 MB beside compilers (9fdfaab6) | **None** | 48% answered. The median inside the server stayed around the threshold of 10 ms, so the saturation never lasted 20 s. |
 
@@ -134,7 +134,7 @@ one-way, and two pauses, beside continuous migrations, failovers and replacement
 
 ## 180 nodes as processes
 
-`bench/scale local` at 5912bb54 on an idle 32-core VM, with 240 shards and 2,000 writes/s. Every answer
+`bench/scale local` at be6613d7 with the fixes up to fd7ecb23 on an idle 32-core VM, with 240 shards and 2,000 writes/s. Every answer
 was right, all data was read back after each scenario, and `pinkv verify` passed.
 
 | Scenario | Took | Longest stall |
