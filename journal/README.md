@@ -192,11 +192,11 @@ today's.
 ## Reviews and checks
 
 - [Bugs, and what found them](bugs-found.md)
-- [The independent check of 0.5](independent-check-0.5.md)
 - [Every command's longest step](command-audit.md)
 - [Losses that the documents described](described-losses.md)
 - [Reading the code against what it relies on](external-contracts.md)
 - [Checking the promises on real processes and machines](fault-tests.md)
+- [The independent check of 0.5](independent-check-0.5.md)
 - [Leads](leads.md)
 - [Review of the archive](review-of-archive.md)
 - [The reproductions of earlier bugs, on 0.5](review-of-earlier-reproductions.md)
