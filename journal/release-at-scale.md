@@ -1,4 +1,4 @@
-#The release at scale
+# The release at scale
 
 ## Questions for more than one machine
 
