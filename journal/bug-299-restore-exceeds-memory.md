@@ -28,3 +28,8 @@ The expected failure is `first_verify_exceeds_memory.py`.
 **Pausing the compaction during a digest, not kept.** The peaks were 67, 67 and 72 MiB. The node is at 61 MiB before the `verify` starts: 21 MiB of index,
 19 MiB of mapped program files, and 21 MiB of other heap. The checkpoint adds 9 MiB within 50 ms, before any compaction. So the cause is the fixed
 reserve of 24 MiB, which is less than an idle process needs. Raising it would lower the number of keys that a small node accepts.
+
+**The program grew.** By the release of 0.5 its text had 23 MB, and a node had 24 MiB of mapped program
+files. `test_restore_of_small_keys` then peaked at 62.6 to 64.2 MiB in eight runs, and failed in CI. A node
+in low-memory mode now unmaps its read-only pages after parsing its settings. That left 20 to 20.4 MiB
+mapped, and peaks of 59.2 to 59.8 MiB in four runs.
