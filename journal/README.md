@@ -21,6 +21,7 @@ today's.
 - [Sending on other cores](send-threads.md)
 - [Receiving and sending on io_uring](socket-path.md)
 - [Smaller batches at the same number of packets](staggered-input.md)
+- [0.5 against 0.4](release-0.5-measurements.md)
 - [Fewer wakeups and sends per request](wakeup-interval.md)
 
 ## Storage
