@@ -21,7 +21,6 @@ today's.
 - [Sending on other cores](send-threads.md)
 - [Receiving and sending on io_uring](socket-path.md)
 - [Smaller batches at the same number of packets](staggered-input.md)
-- [0.5 against 0.4](release-0.5-measurements.md)
 - [Fewer wakeups and sends per request](wakeup-interval.md)
 
 ## Storage
@@ -234,6 +233,7 @@ today's.
 - [Halving the manual](manual-for-0.5.md)
 - [Writes per core on a moving shard](moving-shard.md)
 - [One shard at the real size](real-size.md)
+- [0.5 against 0.4](release-0.5-measurements.md)
 - [The release at scale](release-at-scale.md)
 - [What the slowest requests of a moving shard wait for](saturated-loop.md)
 - [Scaling to 180 nodes](scale.md)
