@@ -134,3 +134,11 @@ Three alternating runs of 8cca6493 on a **busy** machine, at about a third of th
 
 The hot shard with data of 4× memory; the fleet on one machine; the other sales; throttled moves;
 import speed.
+
+## The unknown outcomes follow the generator's timeout
+
+`pinkv-bench` disconnects a replica or former primary that is silent for 250 ms. In one run each of
+`planned-failover` on a busy machine, that default gave 441 unknown outcomes, and `--replica-timeout 5s`
+gave none. So the server closes no busy connection, but holds its replies for longer than 0.4 did. The
+likely hold is that of a repeated redirect, which waits 250 ms for the end of its pipeline. That is not
+confirmed, and the generator's default is unchanged.
