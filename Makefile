@@ -30,7 +30,7 @@ REDIS_6_SERVER := build/redis-6.2/bin/redis-server
 REDIS_7_SERVER := build/redis-7.4/bin/redis-server
 REDIS_8_SERVER := build/redis/bin/redis-server
 # The commit of the last release.
-PREVIOUS_RELEASE := 29e7a7d
+PREVIOUS_RELEASE := 292c9e82
 PREVIOUS_BUILD ?= build/$(PREVIOUS_RELEASE)/build/release
 
 .PHONY: all configure demo package check test unit-test cluster-test compatibility-test race-test \

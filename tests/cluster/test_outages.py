@@ -28,7 +28,7 @@ def test_replicas_restart_in_turn_without_etcd(start_cluster, signal_number):
     replicas = [copy["node"] for copy in cluster.get_copies(0, "replica")]
     wait_until(
         lambda: all(
-            b'"min_format_level":5' in path.read_bytes()
+            b'"min_format_level":6' in path.read_bytes()
             for path in cluster.directory.glob("n*/metadata")
         ),
         "the nodes have saved the records",

@@ -1,7 +1,9 @@
-"""Runs each row of cases.tsv, a bug number and a script in cases/, as an expected failure.
+"""Runs the scripts in cases/. Each row of a table has a bug number, a script and its arguments.
 
-A case must show its bug. It fails if the bug is gone, if its trigger does not occur, or if it times
-out, so that no row outlives what it describes.
+A row of cases.tsv is an expected failure, and must show its bug. It fails if the bug is gone, if
+its trigger does not occur, or if it times out, so that no row outlives what it describes.
+
+A row of fixed_cases.tsv must keep its promise.
 """
 
 import os
@@ -30,12 +32,18 @@ class BrokenPromiseError(Exception):
     """The script's own check has found its bug."""
 
 
+TABLE_MARKS = {
+    "cases.tsv": [pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=True)],
+    "fixed_cases.tsv": [],
+}
+
+
 def list_cases():
-    for row in (DIRECTORY / "cases.tsv").read_text().splitlines():
-        bug_number, script, *arguments = row.split()
-        reason = f"bug {bug_number} is open"
-        mark = pytest.mark.xfail(raises=BrokenPromiseError, reason=reason, strict=True)
-        yield pytest.param(script, arguments, id=f"bug{int(bug_number):03}-{script}", marks=mark)
+    for table_name, marks in TABLE_MARKS.items():
+        for row in (DIRECTORY / table_name).read_text().splitlines():
+            bug_number, script, *arguments = row.split()
+            case_id = f"bug{int(bug_number):03}-{script}"
+            yield pytest.param(script, arguments, id=case_id, marks=marks)
 
 
 def create_environment(temporary_directory):

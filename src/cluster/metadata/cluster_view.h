@@ -68,6 +68,10 @@ struct ClusterView {
   bool IsFormatLevel5Enabled() const {
     return cluster && cluster->min_format_level >= kVersion05FormatLevel;
   }
+  // The same for level 6.
+  bool IsFormatLevel6Enabled() const {
+    return cluster && cluster->min_format_level >= kVersion06FormatLevel;
+  }
   // Fails unless every node that has a copy, or may get one, has at least `format_level`. The error
   // names the other nodes and the remedy.
   Status CheckFormatLevel(uint32_t format_level) const;

@@ -18,6 +18,7 @@ constexpr int kRecordFormatVersion = 1;
 // version, so these keep the releases below a format level out of the cluster.
 constexpr int kLevel4ClusterFormatVersion = 2;
 constexpr int kLevel5ClusterFormatVersion = 3;
+constexpr int kLevel6ClusterFormatVersion = 4;
 
 constexpr auto kOperationTypeNames = std::to_array<std::string_view>(
     {"sync", "migration", "replace-node", "failover", "drain-node", "add-shard", "remove-shard",
@@ -180,6 +181,7 @@ std::string EncodeRecord(const Record& record) {
     const uint32_t level = GetRequiredFormatLevel(record);
     if (level >= kVersion04FormatLevel) version = kLevel4ClusterFormatVersion;
     if (level >= kVersion05FormatLevel) version = kLevel5ClusterFormatVersion;
+    if (level >= kVersion06FormatLevel) version = kLevel6ClusterFormatVersion;
   }
   return FormatVersionedJson(record, version);
 }
@@ -187,7 +189,7 @@ std::string EncodeRecord(const Record& record) {
 template <typename Record>
 Result<Record> DecodeRecord(std::string_view key, std::string_view value) {
   constexpr int kMaxVersion =
-      std::is_same_v<Record, ClusterRecord> ? kLevel5ClusterFormatVersion : kRecordFormatVersion;
+      std::is_same_v<Record, ClusterRecord> ? kLevel6ClusterFormatVersion : kRecordFormatVersion;
   auto record = ParseVersionedJson<Record>(value, kMaxVersion);
   for (int version = kMaxVersion - 1; version >= kRecordFormatVersion && !record &&
                                       record.error().code == ErrorCode::kUnsupportedVersion;

@@ -70,7 +70,8 @@ struct ClusterRecord {
 // A data format is written only once every node has the level that introduced it.
 inline constexpr uint32_t kVersion04FormatLevel = 4;  // Every format that version 0.4 adds.
 inline constexpr uint32_t kVersion05FormatLevel = 5;  // Every format that version 0.5 adds.
-inline constexpr uint32_t kFormatLevel = kVersion05FormatLevel;
+inline constexpr uint32_t kVersion06FormatLevel = 6;  // Every format that version 0.6 adds.
+inline constexpr uint32_t kFormatLevel = kVersion06FormatLevel;
 
 struct NodeRecord {
   std::string name;

@@ -438,7 +438,8 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view);
   ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   // A primary of version 0.4 would serve lost slots as empty.
-  if (!losses.empty()) cluster.min_format_level = kFormatLevel;
+  if (!losses.empty())
+    cluster.min_format_level = std::max(cluster.min_format_level, kVersion05FormatLevel);
   // The missing nodes may have seen any number of recoveries that no export shows. Only the time
   // orders this one after them: each took over a second, and added at most kEpochGap.
   Epoch min_epoch;

@@ -21,7 +21,7 @@ Status CheckRunningNodesUpgraded(const ClusterView& view) {
 // Requires that every node in `view` has kFormatLevel.
 Task<Status> RecordCompletedUpgrade(NodeLoop& loop, const ClusterView& view) {
   // Before the first placements, the other initial nodes may have yet to register.
-  if (!view.cluster || view.IsFormatLevel5Enabled() || view.placements.empty()) co_return {};
+  if (!view.cluster || view.IsFormatLevel6Enabled() || view.placements.empty()) co_return {};
   ClusterRecord cluster = *view.cluster;
   cluster.min_format_level = kFormatLevel;
   CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, cluster, view.cluster_revision));

@@ -10,8 +10,8 @@ from fault_run import run_checked_load
 from harness import Build, CommandError, wait_until
 from test_damage import assert_items, damage_item, write_items
 
-PREVIOUS_FORMAT_LEVEL = 4
-FORMAT_LEVEL = 5
+PREVIOUS_FORMAT_LEVEL = 5
+FORMAT_LEVEL = 6
 
 
 @pytest.fixture
@@ -83,7 +83,7 @@ def test_rolling_upgrade_keeps_serving_electing_and_repairing(
     previous_cluster, previous_build, build
 ):
     cluster = previous_cluster
-    with run_checked_load(cluster, move_kinds=["migrate"], has_format_level_5=False) as run:
+    with run_checked_load(cluster, move_kinds=["migrate"]) as run:
         restart_node(cluster, "n1", build)
         crash_primary(run, "n1", build)
         crash_primary(run, "n2", previous_build)
@@ -109,9 +109,7 @@ def test_rolling_upgrade_keeps_serving_electing_and_repairing(
 
 def test_node_can_go_back_until_the_level_is_raised(previous_cluster, previous_build, build):
     cluster = previous_cluster
-    with run_checked_load(
-        cluster, move_kinds=["migrate", "failover"], has_faults=False, has_format_level_5=False
-    ) as run:
+    with run_checked_load(cluster, move_kinds=["migrate", "failover"], has_faults=False) as run:
         for node_build in (build, previous_build):
             for name in ("n1", "n2"):
                 restart_node(cluster, name, node_build)
@@ -123,17 +121,11 @@ def test_node_can_go_back_until_the_level_is_raised(previous_cluster, previous_b
         restart_node(cluster, name, build)
     wait_until(lambda: get_format_level(cluster, "n1") == FORMAT_LEVEL, "the level is raised")
     cluster.kill_node("n1", signal.SIGTERM)
-    with pytest.raises(CommandError, match='"/pinkv/cluster": format version is 3'):
+    with pytest.raises(CommandError, match='"/pinkv/cluster": format version is 4'):
         start_node(cluster, "n1", previous_build)
     start_node(cluster, "n1", build)
     cluster.run_admin_command("verify")
     assert_items(cluster.connect_to_primary("a"))
-
-
-def test_recover_shard_refuses_a_seed_of_the_previous_release(previous_cluster, build):
-    previous_cluster.build = build
-    with pytest.raises(CommandError, match=r"runs version 0\.4.*pass an upgraded node"):
-        previous_cluster.run_admin_command("recover-shard", 0)
 
 
 def test_stopped_upgrade_converts_every_file(previous_cluster, build):

@@ -106,8 +106,8 @@ TEST(UpgradeScenario, ClusterRecordExcludesOlderReleasesOnceNoneIsLeft) {
 
   scenario.RunFor(40s);
   ASSERT_TRUE(scenario.GetView().HasNodeFlag("drained", &NodeRecord::is_down));
-  EXPECT_EQ(fetch_record_version(), 3);
-  EXPECT_TRUE(scenario.GetView().IsFormatLevel5Enabled());
+  EXPECT_EQ(fetch_record_version(), 4);
+  EXPECT_TRUE(scenario.GetView().IsFormatLevel6Enabled());
 }
 
 // One shard on small disks, whose copies write unsalted files until FinishUpgrade.
