@@ -15,6 +15,10 @@ class LogReplay {
     CO_ASSIGN_OR_RETURN(const auto metadata, ReadCheckpointMetadata({.metadata = base.metadata}));
     state_ = {metadata.logged_time, metadata.expiry_state.value_or(ExpiryState{}),
               metadata.GetLostSlots()};
+    const SourceState sources = metadata.sources.value_or(SourceState{});
+    for (const auto& [slots, session] : sources.sessions) {
+      state_.importing_slots = UpdateImportingSlots(state_.importing_slots, slots, session);
+    }
     CO_RETURN_IF_ERROR(co_await store_.ImportSlots(plan_.slots, std::move(base)));
     for (const LogPiece& piece : plan_.pieces) {
       CO_RETURN_IF_ERROR(co_await ReplayPiece(piece, &piece == &plan_.pieces.back()));
@@ -55,6 +59,11 @@ class LogReplay {
     if (change.expiry) state_.expiry_state = change.expiry->state;
     if (change.expiry && change.expiry->resets_time) state_.logged_time = batch.logged_time;
     state_.lost_slots = change.UpdateLostSlots(state_.lost_slots);
+    state_.importing_slots = state_.importing_slots - change.dropped_slots;
+    if (change.source) {
+      state_.importing_slots = UpdateImportingSlots(state_.importing_slots, change.source->slots,
+                                                    change.source->session);
+    }
     return {};
   }
 
@@ -65,6 +74,13 @@ class LogReplay {
 };
 
 }  // namespace
+
+SlotSet UpdateImportingSlots(const SlotSet& importing_slots, const SlotSet& slots,
+                             const SourceSession& session) {
+  const bool imports =
+      session.kind == SourceKind::kImport && session.state == SessionState::kFollowing;
+  return imports ? importing_slots | slots : importing_slots - slots;
+}
 
 Task<Result<ReplayedState>> ReplayLog(Archive& archive, const RestorePlan& plan,
                                       ScratchStore& store, Checkpoint base) {

@@ -10,7 +10,12 @@ struct ReplayedState {
   UnixMillis logged_time = 0;
   ExpiryState expiry_state;
   SlotSet lost_slots;
+  SlotSet importing_slots{};  // They follow a `pinkv import`.
 };
+
+// Returns `importing_slots` after the session of `slots` has become `session`.
+SlotSet UpdateImportingSlots(const SlotSet& importing_slots, const SlotSet& slots,
+                             const SourceSession& session);
 
 // Gives plan.slots their state after plan.pieces, from their state `base`, which `store` has
 // downloaded.

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "base/trimmed_encoding.h"
 #include "cluster/subscription/log_cursor.h"
 #include "streaming/archive/layout.h"
 
@@ -40,6 +41,10 @@ struct CursorState {
   // The state at the cursor, until something is archived. A new shard's log starts there, so it has
   // the activations that precede the first upload.
   std::optional<ShardState> initial_state{};
+  // They take no writes, because a standby was promoted. Never empty. Requires format level 6.
+  std::optional<SlotSet> retired_slots{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<12>(output, *this); }
 };
 
 // As of the applied address.

@@ -19,6 +19,17 @@ constexpr UnixMillis kGapReportMillis = 3'600'000;
 // Retries mend a revoked lease or a conflict within this time.
 constexpr Duration kMaintenanceErrorDelay = 1min;
 
+// A standby that has not read the change that retired them learns of it from any later cursor.
+std::optional<SlotSet> FindRetiredSlots(const Store& store) {
+  SlotSet slots;
+  for (const auto& [session_slots, session] : store.sources().sessions()) {
+    if (session.kind == SourceKind::kRetired && session.state == SessionState::kFollowing) {
+      slots = slots | (session_slots & store.owned_slots());
+    }
+  }
+  return slots.empty() ? std::nullopt : std::optional(slots);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(CopyContext& context, Replicator& replicator,
@@ -70,6 +81,9 @@ Task<> Coordinator::LogCursorPeriodically() {
     }
     state_.uploader = selection_->uploader();
     state_.abandoned_end = selection_->abandoned_end();
+    if (context_.cluster.view()->IsFormatLevel6Enabled()) {
+      state_.retired_slots = FindRetiredSlots(store);
+    }
     store.AppendProperties({MakeCursorUpdate(kCursorName, LogCursor{address_, Encode(state_)})});
   }
 }

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "streaming/archive/retention.h"
+#include "streaming/archiver/removed_shards.h"
 
 namespace pinkv::archive {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kSnapshotRetryDelay = 1s;
 // Lets one snapshot follow several runs of a migration.
 constexpr Duration kMinOptionalSnapshotDelay = 10s;
 constexpr Duration kMaxRetentionInterval = 10min;
+constexpr Duration kRemovalPollInterval = 1s;
+constexpr Duration kRemovalRetryDelay = 4s;
 constexpr uint64_t kObjectsPerSpanPruning = 256;
 // A larger backlog is read at the pace of background work.
 constexpr uint64_t kMaxUnpacedLagBytes = 4 * kTargetObjectBytes;
@@ -78,6 +81,7 @@ Task<> Uploader::Run() {
   }
   scope_.Spawn(RunSnapshots());
   scope_.Spawn(RunRetention());
+  scope_.Spawn(WatchRemovedShards());
   while (true) {
     const Status status = co_await ResumeLog();
     status_.log_error = GetErrorText(status);
@@ -283,6 +287,26 @@ Task<Status> Uploader::TakeSnapshot() {
   newest_snapshot_ = std::move(snapshot.header);
   next_optional_snapshot_time_ = runtime_.Now() + kMinOptionalSnapshotDelay;
   co_return {};
+}
+
+// ---- Removed shards
+
+Task<> Uploader::WatchRemovedShards() {
+  for (std::vector<ShardId> ended_shards;; co_await runtime_.Sleep(kRemovalPollInterval)) {
+    const std::shared_ptr<const ClusterView> view = context_.cluster.view();
+    const std::optional<ClusterRecord>& cluster = view->cluster;
+    if (!cluster || cluster->removed_shards == ended_shards || !status_.archived_end ||
+        !store_.owned_slots().Contains(SlotId{0})) {
+      continue;
+    }
+    const Result<bool> is_complete =
+        co_await EndLogsOfRemovedShards(*archive_, view, store_.logged_time());
+    if (is_complete.value_or(false)) {
+      ended_shards = cluster->removed_shards;
+    } else {
+      co_await runtime_.Sleep(kRemovalRetryDelay);
+    }
+  }
 }
 
 // ---- Retention

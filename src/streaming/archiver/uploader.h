@@ -52,6 +52,7 @@ class Uploader {
   bool IsSnapshotDue() const;
   Task<Status> TakeSnapshot();
   Task<> RunRetention();
+  Task<> WatchRemovedShards();
 
   CopyContext& context_;
   Runtime& runtime_;

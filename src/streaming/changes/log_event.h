@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "storage/store/source_state.h"
 #include "streaming/changes/cursor.h"
 
 namespace pinkv::changes {
@@ -23,6 +24,9 @@ struct LogEvent {
   SlotSet flushed_slots{};  // All their keys are deleted.
   SlotSet retired_slots{};  // They take no more writes, because a standby has been promoted.
   std::optional<SlotReset> reset{};
+  bool is_activation = false;  // `slots` have arrived from the source of their handoff.
+  // Their session with an outside source has changed, after any flush.
+  std::optional<SessionSlots> session{};
 };
 
 }  // namespace pinkv::changes

@@ -125,11 +125,12 @@ std::optional<LogEvent> LogFollower::TakeArrivals() {
     context_.archive.runtime().ReachProbe(arrival.reset ? "changes.arrival_with_reset"
                                                         : "changes.handoff_followed");
     AddTrack(arrival.track);
-    if (!arrival.reset) continue;
-    return LogEvent{.shard = arrival.track.shard,
-                    .end = arrival.track.point,
-                    .slots = &arrived_slots_,
-                    .reset = SlotReset{arrived_slots_, *arrival.reset}};
+    LogEvent event{.shard = arrival.track.shard,
+                   .end = arrival.track.point,
+                   .slots = &arrived_slots_,
+                   .is_activation = !arrival.reset};
+    if (arrival.reset) event.reset = {arrived_slots_, *arrival.reset};
+    return event;
   }
   return std::nullopt;
 }

@@ -55,7 +55,7 @@ class LogFollower {
   void AddDeparture(Departure departure);
   void StartSearch(PendingDeparture& pending);
   Task<> SearchArrivals(PendingDeparture& pending);
-  // Turns the found arrivals into tracks, up to the first one with a reset, which it returns.
+  // Turns the next found arrival into a track, and returns its event.
   std::optional<LogEvent> TakeArrivals();
 
   PrefetchContext context_;

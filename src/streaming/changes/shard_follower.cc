@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/migration/migration_state.h"
+#include "streaming/archive/log_tracker.h"
 
 namespace pinkv::changes {
 namespace {
@@ -167,6 +168,12 @@ Status ShardFollower::ApplyShardChange(const LogObject& object, const Batch& bat
       change->source->session.state == SessionState::kFollowing) {
     event.retired_slots = track.slots & change->source->slots;
   }
+  if (const auto cursor = FindCursorUpdate(*change, archive::kCursorName); cursor && *cursor) {
+    const auto state = Decode<archive::CursorState>((*cursor)->state);
+    if (state && state->retired_slots) event.retired_slots = track.slots & *state->retired_slots;
+  }
+  if (change->source)
+    event.session = {track.slots & change->source->slots, change->source->session};
   if (!change->dropped_slots.empty()) {
     event.flushed_slots = track.slots & (change->dropped_slots - change->imported_slots);
   }

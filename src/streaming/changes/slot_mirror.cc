@@ -46,6 +46,7 @@ Task<Status> SlotMirror::LoadSlots(archive::RestorePlan plan) {
                       co_await scratch_->DownloadSnapshot(plan, snapshot, space, progress));
   CO_ASSIGN_OR_RETURN(const archive::ReplayedState state,
                       co_await ReplayLog(archive_, plan, *scratch_, std::move(base)));
+  importing_slots_ = (importing_slots_ - plan.slots) | (state.importing_slots & plan.slots);
   const SlotSet lost_slots = state.lost_slots & plan.slots;
   if (lost_slots.empty()) co_return {};
   co_return MakeError(ErrorCode::kDataLoss,
@@ -54,6 +55,12 @@ Task<Status> SlotMirror::LoadSlots(archive::RestorePlan plan) {
 }
 
 Task<Status> SlotMirror::ApplyEvent(const LogEvent& event) {
+  if (event.reset) importing_slots_ = importing_slots_ - event.reset->slots;
+  if (!event.flushed_slots.empty()) importing_slots_ = importing_slots_ - event.flushed_slots;
+  if (const std::optional<SessionSlots>& changed = event.session) {
+    importing_slots_ =
+        archive::UpdateImportingSlots(importing_slots_, changed->slots, changed->session);
+  }
   if (!event.flushed_slots.empty()) co_return co_await scratch_->DropSlots(event.flushed_slots);
   selected_records_.clear();
   CO_RETURN_IF_ERROR(SelectRecords({.records = event.records}, *event.slots, selected_records_,

@@ -25,6 +25,8 @@ class SlotMirror {
   // Applies the records and the flush of an event. Call it within scratch().RunUntilFailure.
   Task<Status> ApplyEvent(const LogEvent& event);
   archive::ScratchStore& scratch() { return *scratch_; }
+  // Those that follow a `pinkv import` in the archive's cluster.
+  const SlotSet& importing_slots() const { return importing_slots_; }
 
   // Both report a key as a kSet, or as a kCreate with its fill, and fail with kDataLoss at a lost
   // key. A stream gets a temporary entry for each pending entry that lacks one.
@@ -41,6 +43,7 @@ class SlotMirror {
 
   archive::Archive& archive_;
   std::unique_ptr<archive::ScratchStore> scratch_;
+  SlotSet importing_slots_;
   std::string selected_records_;
 };
 

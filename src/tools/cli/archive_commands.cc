@@ -6,6 +6,7 @@
 #include "node/standby/standby_formats.h"
 #include "streaming/archive/time_text.h"
 #include "streaming/archiver/uploader.h"
+#include "streaming/changes/log_barrier.h"
 #include "tools/cli/backup_commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/quantities.h"
@@ -16,6 +17,7 @@ namespace {
 using archive::Archive;
 using archive::FormatTime;
 using archive::TimeInterval;
+using changes::LogBarrier;
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kReportInterval = 10s;
@@ -33,10 +35,23 @@ Task<Result<std::unique_ptr<Archive>>> OpenClusterArchive(Runtime& runtime,
                        settings.archive_id);
 }
 
-Task<Result<std::optional<TimeInterval>>> FindLatestInterval(Archive& source) {
+struct RestorableState {
+  std::optional<TimeInterval> interval;  // The latest one.
+  bool is_past_barrier = false;          // A restore to its end has every write before the barrier.
+};
+
+Task<Result<RestorableState>> FetchRestorableState(Archive& source, LogBarrier& barrier) {
   CO_ASSIGN_OR_RETURN(const archive::Catalog catalog, co_await archive::LoadCatalog(source));
-  const auto intervals = archive::Timeline(catalog).ListIntervals(SlotSet::All());
-  co_return intervals.empty() ? std::nullopt : std::optional(intervals.back());
+  const archive::Timeline timeline(catalog);
+  const auto intervals = timeline.ListIntervals(SlotSet::All());
+  if (intervals.empty()) co_return RestorableState{};
+  RestorableState state{intervals.back(), /*is_past_barrier=*/true};
+  for (archive::RestorePlan& plan :
+       timeline.PlanAvailableSlots(SlotSet::All(), intervals.back().until)) {
+    CO_ASSIGN_OR_RETURN(const bool is_passed, co_await barrier.IsPassedBy(std::move(plan)));
+    state.is_past_barrier &= is_passed;
+  }
+  co_return state;
 }
 
 // One line for each of the cluster's archive conditions.
@@ -54,15 +69,14 @@ Task<std::string> DescribeConditions(ClusterClient& client) {
   co_return ParseJson<std::string>(reply.value_or(""), describe).value_or("");
 }
 
-Task<Status> WaitUntilRestorable(ClusterClient& client, Archive& source,
-                                 std::optional<TimeInterval> previous) {
+Task<Status> WaitUntilRestorable(ClusterClient& client, Archive& source, LogBarrier barrier) {
   Runtime& runtime = client.runtime();
   MonotonicTime report_time = runtime.Now() + kReportInterval;
   for (Duration delay = kPollInterval;; delay = std::min(delay * 9 / 8, kReportInterval)) {
     co_await runtime.Sleep(delay);
-    CO_ASSIGN_OR_RETURN(const auto interval, co_await FindLatestInterval(source));
-    if (interval && (!previous || interval->until != previous->until)) {
-      PrintText(stdout, "It is restorable from {}.\n", FormatTime(interval->from));
+    CO_ASSIGN_OR_RETURN(const auto state, co_await FetchRestorableState(source, barrier));
+    if (state.interval && state.is_past_barrier) {
+      PrintText(stdout, "It is restorable from {}.\n", FormatTime(state.interval->from));
       co_return {};
     }
     if (runtime.Now() < report_time) continue;
@@ -72,15 +86,18 @@ Task<Status> WaitUntilRestorable(ClusterClient& client, Archive& source,
   }
 }
 
-// Returns the latest restorable time, if any, once that has reached `time` or after kDrainTimeout.
+// Returns the latest restorable time, if any, once that has the writes before this call, or after
+// kDrainTimeout.
 Task<Result<std::optional<TimeInterval>>> WaitForDrain(Runtime& runtime,
-                                                       const ArchiveSettings& settings,
-                                                       UnixMillis time) {
+                                                       const ArchiveSettings& settings) {
   const MonotonicTime deadline = runtime.Now() + kDrainTimeout;
   CO_ASSIGN_OR_RETURN(const auto source, co_await OpenClusterArchive(runtime, settings));
+  CO_ASSIGN_OR_RETURN(LogBarrier barrier, co_await LogBarrier::Create(*source));
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto interval, co_await FindLatestInterval(*source));
-    if (!interval || interval->until >= time || runtime.Now() >= deadline) co_return interval;
+    CO_ASSIGN_OR_RETURN(const auto state, co_await FetchRestorableState(*source, barrier));
+    if (!state.interval || state.is_past_barrier || runtime.Now() >= deadline) {
+      co_return state.interval;
+    }
     co_await runtime.Sleep(kPollInterval);
   }
 }
@@ -101,7 +118,8 @@ Json DescribeShard(ShardId id, const archive::ShardCatalog& shard) {
       description["gaps"].push_back(DescribeInterval(from, until));
       description["gaps"].back()["cause"] = cause;
     };
-    if (index > 0 && span.origin != archive::SpanOrigin::kContinued) {
+    if (index > 0 && span.origin != archive::SpanOrigin::kContinued &&
+        !(span.owned_slots | shard.spans[index - 1].owned_slots).empty()) {
       add_gap(shard.spans[index - 1].end.time, span.begin.time,
               span.origin == archive::SpanOrigin::kRecovered ? "the shard was recovered"
                                                              : "the log was not archived");
@@ -199,7 +217,7 @@ Task<Status> RunArchiveStart(ClusterClient& client, ArchiveStartOptions options)
                         "a standby of {} was promoted at {}; start the archive at another URL",
                         options.location.url, FormatTime(mark->time));
   }
-  CO_ASSIGN_OR_RETURN(const auto previous, co_await FindLatestInterval(*target));
+  CO_ASSIGN_OR_RETURN(LogBarrier barrier, co_await LogBarrier::Create(*target));
   const ObjectLocation& location = target->location();
   const ArchiveSettings settings{.archive_id = target->root().archive_id,
                                  .url = location.url,
@@ -211,7 +229,7 @@ Task<Status> RunArchiveStart(ClusterClient& client, ArchiveStartOptions options)
   CO_RETURN_IF_ERROR(co_await client.Call({"start-archive", Encode(settings)}, kCommandTimeout));
   PrintText(stdout, "The cluster archives to {}.\n", location.url);
   if (!options.waits) co_return {};
-  co_return co_await WaitUntilRestorable(client, *target, previous);
+  co_return co_await WaitUntilRestorable(client, *target, std::move(barrier));
 }
 
 Task<Status> RunArchiveStop(ClusterClient& client) {
@@ -220,8 +238,7 @@ Task<Status> RunArchiveStop(ClusterClient& client) {
   // An unreachable store must not keep the archive from being stopped.
   Result<std::optional<TimeInterval>> interval;
   if (settings && settings->is_running) {
-    interval = co_await WithTimeout(runtime, 2 * kDrainTimeout,
-                                    WaitForDrain(runtime, *settings, runtime.GetUnixTime()));
+    interval = co_await WithTimeout(runtime, 2 * kDrainTimeout, WaitForDrain(runtime, *settings));
   }
   CO_RETURN_IF_ERROR(co_await client.Call({"stop-archive"}, kCommandTimeout));
   PrintText(stdout, "The cluster does not archive. No object was deleted.\n");

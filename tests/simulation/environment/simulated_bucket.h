@@ -1,6 +1,7 @@
 // A simulated object store. Several simulations may share one, as two clusters share an archive.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,6 +11,14 @@
 #include "simulation/environment/simulation.h"
 
 namespace pinkv {
+
+struct BucketRequest {
+  const Simulation* simulation = nullptr;
+  std::string host;
+  std::string name;  // Of the object or the directory, with the URL.
+  bool is_write = false;
+  Duration elapsed{};
+};
 
 struct BucketFaults {
   Duration max_latency = 20ms;
@@ -21,6 +30,7 @@ struct BucketFaults {
   bool is_down = false;
   std::set<std::string> blocked_hosts{};  // Their requests hang until the host is removed.
   bool ignores_create_only = false;
+  std::function<bool(const BucketRequest&)> blocks_request{};  // It hangs while this is true.
 };
 
 // Each URL is a prefix of the names in `objects`.

@@ -11,6 +11,7 @@
 #include "simulation/workload/archive_client.h"
 #include "streaming/archive/log_tracker.h"
 #include "streaming/changes/change_decoder.h"
+#include "streaming/changes/log_barrier.h"
 #include "streaming/changes/log_follower.h"
 #include "streaming/changes/slot_mirror.h"
 
@@ -318,6 +319,50 @@ TEST(FeedScenario, ReportsARecovery) {
   scenario.RunFor(20s);
   scenario.Increment();
   EXPECT_THAT(scenario.ReadHistory(scenario.counter_key), ElementsAre("1", "2", "recovery", "2"));
+}
+
+TEST(FeedScenario, RemovalOfAShardWhileTheArchiveIsStoppedIsAGap) {
+  FeedScenario scenario("removed shard");
+  scenario.Increment();
+  scenario.client.WaitUntilRestorable();
+  scenario.RunAdminCommand({"stop-archive"});
+  scenario.RunAdminCommand({"remove-shard", std::to_string(scenario.source_shard().value)});
+  scenario.RunFor(1min);
+  scenario.WaitUntilSettled();
+  EXPECT_TRUE(
+      scenario.simulation().RunTask(scenario.client_machine(), scenario.client.StartArchive({})));
+  scenario.Increment();
+  EXPECT_THAT(scenario.ReadHistory(scenario.counter_key), ElementsAre("1"));
+  ASSERT_FALSE(scenario.reader_status);
+  EXPECT_THAT(scenario.reader_status.error().message, HasSubstr("the archive has a gap"));
+}
+
+// Each upload takes up to 6 s, so objects that were sealed before the barrier appear after it.
+TEST(FeedScenario, CursorPassesABarrierOnlyAfterEveryEarlierWrite) {
+  FeedScenario scenario("barrier");
+  Duration upload_time{};
+  scenario.bucket().faults.blocks_request = [&](const BucketRequest& request) {
+    return request.is_write && request.elapsed < upload_time;
+  };
+  const auto run = [&](auto task) {
+    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
+  };
+  for (size_t write_count = 1; write_count <= 12; ++write_count) {
+    upload_time = scenario.random().DrawDuration(0s, 6s);
+    scenario.RunFor(scenario.random().DrawDuration(0s, 8s));
+    if (write_count % 4 == 0) scenario.Migrate({(scenario.GetOwner().value + 1) % 2});
+    scenario.Increment();
+    changes::LogBarrier barrier = run(changes::LogBarrier::Create(scenario.archive()));
+    for (int step = 0;; ++step, scenario.RunFor(100ms)) {
+      ASSERT_LT(step, 600);
+      const size_t line_count = std::ranges::count_if(scenario.lines, [&](const auto& line) {
+        return line.value("key", "") == scenario.counter_key;
+      });
+      if (!run(barrier.IsPassedBy(changes::ParseCursor(scenario.cursor).value()))) continue;
+      EXPECT_EQ(line_count, write_count);
+      break;
+    }
+  }
 }
 
 TEST(FeedScenario, GapIsAnErrorAlsoIfItHidesAnActivation) {
