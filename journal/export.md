@@ -49,9 +49,10 @@ its payload is not bounded.
 ## Knowing that the last write has arrived
 
 A signal to the process gives no answer, and a lag of zero never occurs. `--finish` sets a key in
-the target with a lifetime of two seconds, which it renews. The export ends once every slot's log is
-past that moment and has had no write for a second. So a forgotten writer makes the finish fail,
-instead of losing its writes.
+the target with a lifetime of two seconds, which it renews, and a random id. The export ends once
+every slot has passed a [log barrier](log-barrier.md) that it created after reading that id, and the
+cluster has had no write for a second. So a forgotten writer makes the finish fail, instead of
+losing its writes. The first version compared times, and lost writes (bug 425).
 
 An export that was paused, while a second one finished, would find wrong positions and empty a live
 target. So it checks a state key before it deletes anything, and the finish deletes that key.

@@ -4,6 +4,7 @@ import itertools
 import random
 import re
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +22,7 @@ from key_states import assert_equal_keys, read_keys, read_pinkv_keys, read_valke
 pytestmark = pytest.mark.conda
 
 FAR_DEADLINE = 10**13
+STATE_KEY, FINISH_KEY = "{pinkv-export}:state", "{pinkv-export}:finish"
 
 
 class Export:
@@ -56,6 +58,12 @@ class Export:
             return re.search(pattern, (log_path or self.log_path).read_text())
 
         return wait_until(find_output, f"the export prints {pattern!r}")
+
+    def start_finish(self, valkey):
+        """Returns the process once the target has its request."""
+        process = subprocess.Popen([self.cluster.build.pinkv, "export", *self.target, "--finish"])
+        wait_until(lambda: valkey.execute_command("EXISTS", FINISH_KEY), "the request exists")
+        return process
 
     def request_finish(self, timeout=120, check=True):
         flags = ("--finish", "--timeout", timeout)
@@ -384,13 +392,70 @@ def test_repeated_command_keeps_the_writes_of_the_targets_clients(cluster, tmp_p
     with export.follow():
         pass
     assert_refused("an unfinished export; add --replace")
+    assert_refused("has had other writes", "--replace")
+    valkey.execute_command("FLUSHDB")
     for _ in range(2):
+        with export.follow():
+            pass
         with export.follow("--replace") as process:
             export.finish_and_compare(process)
         assert_refused("has finished, so clients may have written", "--replace")
         valkey.execute_command("FLUSHDB")
-        with export.follow():
-            pass
+
+
+def test_restart_after_the_loss_of_the_cluster_keeps_the_clients_writes(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    with export.follow("--replace"), cluster.create_client() as client:
+        client.execute_command("SET", "balance", 100)
+        wait_until(lambda: valkey.execute_command("GET", "balance"), "the write has arrived")
+    for name in cluster.node_names:
+        cluster.kill_node(name)
+    # Reads do not count as a use.
+    with export.follow("--replace"):
+        pass
+    valkey.execute_command("INCRBY", "balance", 50)
+    for _ in range(2):
+        result = export.run_export("--follow", "--replace", check=False)
+        assert "clients may have written" in result.stderr
+        assert valkey.execute_command("GET", "balance") == b"150"
+        valkey.execute_command("DEL", STATE_KEY)
+
+
+def test_restart_is_refused_before_a_finish_can_report_its_success(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    with export.follow("--replace"):
+        assert list(tmp_path.glob("archive/exports/*"))
+
+
+def test_finish_does_not_take_the_result_of_an_interrupted_one(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    with export.follow() as process:
+        with export.start_finish(valkey) as finish:
+            finish.kill()
+        # The request outlives its process by 2 s, in which a loaded export may not finish.
+        valkey.execute_command("PERSIST", FINISH_KEY)
+        assert process.wait(60) == 0
+    with cluster.create_client() as client:
+        client.execute_command("SET", "order", "paid")
+    assert "belongs to no export" in export.request_finish(check=False).stderr
+
+
+def test_finish_notices_an_eviction_since_the_start(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    with export.follow() as process, cluster.create_client() as client:
+        client.execute_command("SET", "session", "x" * 100_000, "EX", 3600)
+        wait_until(lambda: valkey.execute_command("EXISTS", "session"), "the key has arrived")
+        process.send_signal(signal.SIGSTOP)
+        valkey.execute_command("CONFIG", "SET", "maxmemory-policy", "volatile-lru", "maxmemory", 1)
+        wait_until(lambda: not valkey.execute_command("EXISTS", "session"), "it is evicted")
+        valkey.execute_command("CONFIG", "SET", "maxmemory", 0)
+        process.send_signal(signal.SIGCONT)
+        export.finish_and_compare(process)
+    valkey.execute_command("FLUSHDB")
+    with export.follow() as process:
+        valkey.execute_command("CONFIG", "SET", "maxmemory", "1gb")
+        assert process.wait(60) != 0
+    assert "maxmemory-policy volatile-lru" in export.log_path.read_text()
 
 
 def test_refuses_a_target_that_evicts_keys(cluster, tmp_path, valkey):
@@ -407,6 +472,17 @@ def test_refuses_the_source_of_a_running_import(cluster, tmp_path, valkey, start
     export = Export(cluster, tmp_path, [valkey])
     assert "running `pinkv import`" in export.run_export("--replace", check=False).stderr
     assert valkey.execute_command("KEYS", "*") == [b"order"]
+
+
+def test_refuses_a_cluster_whose_importer_it_cannot_see(cluster, tmp_path, valkey, start_importer):
+    valkey.execute_command("SET", "order", 1)
+    export = Export(cluster, tmp_path, [valkey])
+    valkey.execute_command("ACL", "SETUSER", "default", "-client")
+    start_importer(cluster, valkey).wait_for_state()
+    for flags in ([], ["--follow"]):
+        result = export.run_export("--replace", *flags, check=False)
+        assert "running `pinkv import`" in result.stderr
+        assert valkey.execute_command("KEYS", "*") == [b"order"]
 
 
 def test_writes_only_to_a_target_that_belongs_to_it(cluster, tmp_path, valkey):

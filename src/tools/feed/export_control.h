@@ -1,17 +1,18 @@
 // The keys in the target by which an export owns it, and by which `--finish` ends that export.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "runtime/async/synchronization.h"
-#include "tools/feed/target_connections.h"
+#include "tools/feed/target_inspection.h"
 
 namespace pinkv {
 
 // An Encode of ExportState, for as long as the target belongs to an export.
 inline constexpr std::string_view kExportStateKey = "{pinkv-export}:state";
-// Exists while a `--finish` waits, and briefly after its success.
+// Exists while a `--finish` waits, and briefly after its success. It has the id of that request.
 inline constexpr std::string_view kExportFinishKey = "{pinkv-export}:finish";
 
 struct ExportState {
@@ -19,18 +20,18 @@ struct ExportState {
   uint64_t generation = 0;
   uint64_t run_id = 0;
   std::string progress;
+  // TargetDescription::foreign_write_counts when it took the target.
+  std::optional<ServerCounts> foreign_write_counts{};
 };
 
-// What an export may do with a target that has keys.
+// What an export may do with a target that has keys. The later ones allow more.
 enum class ReplacementPolicy : uint8_t {
   kNever,
-  kAfterUnfinishedExport,  // An earlier one has finished there, so clients may be using it.
+  // The target must have an unfinished export, and no write of another client since its start.
+  kAfterUnfinishedExport,
+  // The same, or the target has no unfinished export.
+  kUnlessUsedSinceExport,
   kAlways,
-};
-
-struct TargetFeatures {
-  bool is_cluster = false;
-  bool has_stream_counters = false;
 };
 
 // Its methods may be concurrent.
@@ -39,25 +40,37 @@ class ExportControl {
   explicit ExportControl(RedisCluster& cluster)
       : connections_(cluster), mutex_(cluster.runtime(), 1) {}
 
-  // Takes the target over. Fails with kAlreadyExists if it has keys that `policy` protects.
-  Task<Result<TargetFeatures>> Claim(ReplacementPolicy policy);
+  // Changes nothing. Fails with kAlreadyExists if the target has keys that `policy` protects.
+  Task<Result<TargetFeatures>> CheckTarget(ReplacementPolicy policy);
+  // Repeats that check, and takes the target over.
+  Task<Status> Claim(ReplacementPolicy policy);
   uint64_t run_id() const { return state_.run_id; }
-  // Publishes `progress` unless it is empty, and returns whether a `--finish` waits. Fails with
-  // kConflict if the target no longer belongs to this export.
-  Task<Result<bool>> Poll(std::string progress = {});
-  // Gives the target up. With `is_finished`, a waiting `--finish` succeeds.
-  Task<Status> Release(bool is_finished);
+
+  // Publishes `progress` unless it is empty. Returns the id of the waiting `--finish`, or an empty
+  // string. Fails with kConflict if the target no longer belongs to this export. Has no effect
+  // before Claim and after Release.
+  Task<Result<std::string>> Poll(std::string progress = {});
+  // Gives the target up, and lets the `--finish` with `request_id` succeed, unless that is empty.
+  // Makes one attempt, and returns false if that request no longer waits or the attempt has failed.
+  Task<Result<bool>> Release(std::string request_id);
 
  private:
-  // Adds the number of its keys to `key_count`.
-  Task<Result<TargetFeatures>> InspectTarget(uint64_t& key_count);
+  // One attempt each. They set `stored_state_`.
+  Task<Result<TargetDescription>> InspectAndCheck(ReplacementPolicy policy);
+  Task<Status> CheckOwnership();
+  Task<Status> ReadState();
+  // Replaces `stored_state_` with `state_`. Fails with kUnavailable if it has changed.
+  Task<Status> WriteState();
 
   TargetConnections connections_;
   Semaphore mutex_;
-  ExportState state_;
+  ExportState state_{.run_id = connections_.runtime().GetRandom()};
+  std::string stored_state_;  // Encoded. Empty if the target has none.
+  bool owns_target_ = false;
 };
 
-// Waits until the running export has the writes so far and has released the target.
+// Waits until the running export has the writes that were acknowledged before this call, and has
+// released the target.
 Task<Status> RequestExportFinish(RedisCluster& cluster, Duration timeout);
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #include "streaming/archive/retention.h"
 #include "streaming/archive/time_text.h"
 #include "streaming/changes/change_decoder.h"
+#include "streaming/changes/log_barrier.h"
 #include "streaming/changes/log_follower.h"
 #include "streaming/changes/slot_mirror.h"
 #include "tools/feed/change_feed.h"
@@ -24,33 +25,65 @@ constexpr Duration kPlanInterval = 1s;
 constexpr size_t kScanConcurrency = 12;
 // An idle slot's loss shows in no other way if the connection survives.
 constexpr Duration kVerificationInterval = 60s;
-// Without --follow: an archive that stands still for this long has ended.
+// An archive that stands still for this long is exported as it is.
 constexpr Duration kStallTimeout = 5s;
-// By which this machine's clock may be behind the shards' times.
-constexpr UnixMillis kClockMarginMillis = 500;
 // A finish waits until the cluster has had no write for this long.
 constexpr UnixMillis kQuietMillis = 1000;
+constexpr Duration kEvictionCheckInterval = 1s;
 
+// The archive has this object once an export with --follow has taken the target. It is not in the
+// target, whose keys must equal the cluster's after the finish.
+std::string GetTargetMarkName(const RedisLocation& target) {
+  std::string text = std::to_string(target.database.value_or(0));
+  for (const Endpoint& seed : target.seeds) text += "," + seed.ToString();
+  return fmt::format("exports/{:016x}", ComputeChecksum(text));
+}
+
+// A supervisor may repeat the command of an export that has followed, while clients use the target.
+Task<Result<ReplacementPolicy>> SelectReplacementPolicy(archive::Archive& archive,
+                                                        const RedisLocation& target,
+                                                        const ExportOptions& options) {
+  if (!options.replaces_keys) co_return ReplacementPolicy::kNever;
+  if (!options.follows) co_return ReplacementPolicy::kAlways;
+  CO_ASSIGN_OR_RETURN(const auto mark, co_await archive.FindObject(GetTargetMarkName(target)));
+  if (mark) co_return ReplacementPolicy::kAfterUnfinishedExport;
+  CO_RETURN_IF_ERROR(co_await changes::CheckArchiveIsPresent(archive));
+  co_return ReplacementPolicy::kUnlessUsedSinceExport;
+}
+
+// Fails only with a transient error.
+Task<Status> WriteTargetMark(archive::Archive& archive, const RedisLocation& target) {
+  const Status status = co_await archive.WriteObject(GetTargetMarkName(target), {});
+  if (status || status.error().code == ErrorCode::kAlreadyExists) co_return {};
+  if (archive::IsTransient(status.error())) co_return status;
+  CO_RETURN_IF_ERROR(co_await changes::CheckArchiveIsPresent(archive));
+  LogWarning(
+      "cannot record this export, so repeating this command with --replace after its finish would "
+      "delete the target's keys: {}",
+      status.error());
+  co_return {};
+}
+
+// It writes nothing to the target until the mirror has the cluster's state at the start.
 class Exporter final : private changes::ChangeSink {
  public:
-  Exporter(archive::Archive& archive, changes::SlotMirror& mirror, ExportControl& control,
-           TargetWriter& writer, const ExportOptions& options)
+  Exporter(archive::Archive& archive, changes::SlotMirror& mirror, RedisCluster& target,
+           ExportControl& control, TargetWriter& writer, const ExportOptions& options)
       : archive_(archive),
         runtime_(archive.runtime()),
         mirror_(mirror),
+        target_(target),
         control_(control),
         writer_(writer),
         options_(options),
         registration_(archive, 0),
-        follower_(archive, changes::LogFollower::Extent::kEndless) {
-    if (!options.follows) end_time_ = runtime_.GetUnixTime() + kClockMarginMillis;
-  }
+        follower_(archive, changes::LogFollower::Extent::kEndless),
+        inspection_connections_(target) {}
 
   Task<Result<UnixMillis>> Run() {
     co_await registration_.Register();
-    Status status = co_await Race(runtime_, mirror_.scratch().RunUntilFailure(CopyUntilEnd()),
-                                  PollControlKeys());
-    if (status) status = co_await control_.Release(/*is_finished=*/options_.follows);
+    const Status status = co_await Race(runtime_, mirror_.scratch().RunUntilFailure(CopyUntilEnd()),
+                                        PollControlKeys());
     co_await registration_.Unregister();
     CO_RETURN_IF_ERROR(status);
     activity_ = "finished";
@@ -59,33 +92,124 @@ class Exporter final : private changes::ChangeSink {
   }
 
  private:
+  enum class Phase : uint8_t { kCatchingUp, kClaimed, kWriting };
+
   Task<Status> CopyUntilEnd() {
+    CO_ASSIGN_OR_RETURN(barrier_, co_await changes::LogBarrier::Create(archive_));
     while (true) {
       if (!absent_slots_.empty() && runtime_.Now() >= next_plan_time_) {
-        const Status status = co_await LoadAbsentSlots();
-        if (!status && !(options_.follows && archive::IsTransient(status.error())))
-          co_return status;
-        if (!status) LogWarning("cannot read the archive, and will retry: {}", status.error());
+        CO_RETURN_IF_ERROR(IgnoreTransientError(co_await LoadAbsentSlots()));
         next_plan_time_ = runtime_.Now() + kPlanInterval;
       }
       if (!follower_.HasWork()) co_await follower_.changed().WaitFor(kControlPollInterval);
       CO_RETURN_IF_ERROR(co_await ApplyEvents());
-      if (writer_.NeedsVerification() || runtime_.Now() >= next_verification_time_) {
-        CO_RETURN_IF_ERROR(co_await writer_.VerifyPositions());
-        next_verification_time_ = runtime_.Now() + kVerificationInterval;
+      if (phase_ != Phase::kWriting)
+        CO_RETURN_IF_ERROR(IgnoreTransientError(co_await TakeTarget()));
+      if (phase_ == Phase::kWriting) {
+        CO_RETURN_IF_ERROR(co_await VerifyTarget());
+        CO_RETURN_IF_ERROR(co_await RepairTarget());
       }
-      CO_RETURN_IF_ERROR(co_await RepairTarget());
-      if (!absent_slots_.empty() || !writer_.ListUnsyncedSlots().empty()) {
+      if (!absent_slots_.empty()) {
         if (options_.follows || !IsArchiveStalled()) continue;
         co_return MakeError(ErrorCode::kDataLoss, "the archive has no current state of slots {}",
                             absent_slots_.ToString());
       }
+      registration_.set_time(follower_.GetCursor().GetTime());
+      if (!writer_.ListUnsyncedSlots().empty()) continue;
       target_time_ = follower_.GetCursor().GetTime();
-      registration_.set_time(target_time_);
-      if (!HasReachedEnd()) continue;
-      CO_ASSIGN_OR_RETURN(const bool is_finished, co_await RemovePositions());
-      if (is_finished) co_return {};
+      const Result<bool> has_reached_end = co_await HasReachedEnd();
+      if (!has_reached_end) {
+        CO_RETURN_IF_ERROR(IgnoreTransientError(std::unexpected(has_reached_end.error())));
+      } else if (*has_reached_end) {
+        CO_ASSIGN_OR_RETURN(const bool is_released, co_await ReleaseTarget());
+        if (is_released) co_return {};
+      }
     }
+  }
+
+  // Of a request to the archive.
+  Status IgnoreTransientError(Status status) const {
+    if (status || !options_.follows || !archive::IsTransient(status.error())) return status;
+    LogWarning("cannot use the archive, and will retry: {}", status.error());
+    return {};
+  }
+
+  // Takes no step before the mirror has the cluster's state at the start of the export.
+  Task<Status> TakeTarget() {
+    if (phase_ == Phase::kCatchingUp) {
+      if (!absent_slots_.empty()) co_return {};
+      CO_ASSIGN_OR_RETURN(const bool is_current,
+                          co_await barrier_.value().IsPassedBy(follower_.GetCursor()));
+      if (!is_current) {
+        if (!IsArchiveStalled()) co_return {};
+        CO_ASSIGN_OR_RETURN(const bool has_whole_archive, co_await HasWholeArchive());
+        if (!has_whole_archive) co_return {};
+        // Clients or an import that the archive does not show may be using the target's keys.
+        if (options_.follows && options_.replaces_keys &&
+            !co_await control_.CheckTarget(ReplacementPolicy::kAfterUnfinishedExport)) {
+          progress_time_ = runtime_.Now();
+          activity_ = "waiting for the archive to advance before it deletes the target's keys";
+          co_return {};
+        }
+        LogWarning("the archive does not advance, so it may lack the cluster's writes from {} on",
+                   FormatTime(follower_.GetCursor().GetTime()));
+      }
+      activity_.clear();
+      CO_RETURN_IF_ERROR(CheckHasNoImport());
+      CO_ASSIGN_OR_RETURN(const ReplacementPolicy policy,
+                          co_await SelectReplacementPolicy(archive_, target_.location(), options_));
+      CO_RETURN_IF_ERROR(co_await control_.Claim(policy));
+      phase_ = Phase::kClaimed;
+    }
+    if (options_.follows)
+      CO_RETURN_IF_ERROR(co_await WriteTargetMark(archive_, target_.location()));
+    // The first load replaces the keys that were evicted earlier.
+    CO_RETURN_IF_ERROR(co_await CheckEvictions());
+    phase_ = Phase::kWriting;
+    co_return {};
+  }
+
+  // True if the archive can restore no slot to a later time than the follower's.
+  Task<Result<bool>> HasWholeArchive() {
+    CO_ASSIGN_OR_RETURN(const archive::Catalog catalog, co_await LoadCatalog(archive_));
+    CO_RETURN_IF_ERROR(co_await changes::CheckArchiveIsPresent(archive_));
+    const auto intervals = archive::Timeline(catalog).ListIntervals(SlotSet::All());
+    co_return intervals.empty() || intervals.back().until <= follower_.GetCursor().GetTime();
+  }
+
+  // The target may be its source, whichever server and user the importer has.
+  Status CheckHasNoImport() const {
+    if (mirror_.importing_slots().empty()) return {};
+    return MakeError(ErrorCode::kConflict,
+                     "the archive's cluster has a running `pinkv import`, whose source the export "
+                     "could empty; run `pinkv import finish` first");
+  }
+
+  Task<Status> VerifyTarget() {
+    if (runtime_.Now() >= next_eviction_check_time_) CO_RETURN_IF_ERROR(co_await CheckEvictions());
+    if (!writer_.NeedsVerification() && runtime_.Now() < next_verification_time_) co_return {};
+    CO_RETURN_IF_ERROR(co_await writer_.VerifyPositions());
+    next_verification_time_ = runtime_.Now() + kVerificationInterval;
+    co_return {};
+  }
+
+  // Suspends every slot if a primary has evicted a key since the last call.
+  Task<Status> CheckEvictions() {
+    ServerCounts counts;
+    CO_RETURN_IF_ERROR(co_await inspection_connections_.Retry([&]() -> Task<Status> {
+      // A former primary keeps answering INFO.
+      inspection_connections_.ForgetTopology();
+      CO_ASSIGN_OR_RETURN(counts, co_await FetchEvictionCounts(inspection_connections_));
+      co_return {};
+    }));
+    for (const auto& [server, count] : counts) {
+      if (count <= eviction_counts_[server] || phase_ != Phase::kWriting) continue;
+      LogWarning("the target has evicted keys, so it is loaded again");
+      writer_.SuspendSlots(SlotSet::All());
+    }
+    eviction_counts_ = std::move(counts);
+    next_eviction_check_time_ = runtime_.Now() + kEvictionCheckInterval;
+    co_return {};
   }
 
   // Gives the mirror those that the archive can restore after their reset.
@@ -132,9 +256,9 @@ class Exporter final : private changes::ChangeSink {
 
   Task<Status> ApplyEvent(const changes::LogEvent& event) {
     event_time_ = event.end.time;
-    newest_time_ = std::max(newest_time_, event_time_);
     progress_time_ = runtime_.Now();
     CO_RETURN_IF_ERROR(co_await mirror_.ApplyEvent(event));
+    if (phase_ != Phase::kCatchingUp) CO_RETURN_IF_ERROR(CheckHasNoImport());
     if (!event.records.empty()) {
       CO_ASSIGN_OR_RETURN(const SlotSet omitted_slots,
                           co_await DecodeChanges(archive_, event, *this));
@@ -185,19 +309,46 @@ class Exporter final : private changes::ChangeSink {
     return follower_.IsAtEnd() && runtime_.Now() - progress_time_ >= kStallTimeout;
   }
 
-  bool HasReachedEnd() const {
-    if (!end_time_) return false;
-    if (options_.follows)
-      return target_time_ > std::max(*end_time_, last_write_time_ + kQuietMillis);
-    return target_time_ > *end_time_ || IsArchiveStalled();
+  // Without --follow, TakeTarget has waited for the end.
+  Task<Result<bool>> HasReachedEnd() {
+    if (!options_.follows) co_return true;
+    const changes::Cursor cursor = follower_.GetCursor();
+    // The last write cannot be later than every shard, unless their times have gone back.
+    UnixMillis newest_time = 0;
+    for (const changes::LogTrack& track : cursor.tracks) {
+      newest_time = std::max(newest_time, track.point.time);
+    }
+    if (cursor.departures.empty()) last_write_time_ = std::min(last_write_time_, newest_time);
+
+    const std::string request_id = request_id_;
+    if (request_id.empty()) co_return false;
+    if (request_id != barrier_request_id_) {
+      CO_ASSIGN_OR_RETURN(barrier_, co_await changes::LogBarrier::Create(archive_));
+      barrier_request_id_ = request_id;
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_passed, co_await barrier_.value().IsPassedBy(cursor));
+    co_return (target_time_ > last_write_time_ + kQuietMillis) && is_passed;
   }
 
-  // Returns false if a slot turns out to be wrong.
-  Task<Result<bool>> RemovePositions() {
+  // Returns false if a slot turns out to be wrong, or the `--finish` no longer waits.
+  Task<Result<bool>> ReleaseTarget() {
+    CO_RETURN_IF_ERROR(co_await CheckEvictions());
+    const ServerCounts servers = eviction_counts_;
     CO_RETURN_IF_ERROR(co_await writer_.VerifyPositions());
-    if (!writer_.ListUnsyncedSlots().empty()) co_return false;
+    if (!writer_.ListUnsyncedSlots().empty() || writer_.NeedsVerification()) co_return false;
+    CO_ASSIGN_OR_RETURN(request_id_, co_await control_.Poll());
+    if (options_.follows && request_id_ != barrier_request_id_) co_return false;
+
     CO_RETURN_IF_ERROR(co_await writer_.RemovePositions());
-    co_return writer_.ListUnsyncedSlots().empty() && !writer_.NeedsVerification();
+    CO_RETURN_IF_ERROR(co_await CheckEvictions());
+    if (writer_.ListUnsyncedSlots().empty() && !writer_.NeedsVerification() &&
+        eviction_counts_ == servers) {
+      CO_ASSIGN_OR_RETURN(const bool is_released, co_await control_.Release(barrier_request_id_));
+      if (is_released) co_return true;
+    }
+    // Without its position, a slot cannot be told from that of a server that has restarted empty.
+    writer_.SuspendSlots(SlotSet::All());
+    co_return false;
   }
 
   // Returns only an error.
@@ -214,12 +365,7 @@ class Exporter final : private changes::ChangeSink {
         options_.report_progress(progress);
         report_time = runtime_.Now() + kReportInterval;
       }
-      CO_ASSIGN_OR_RETURN(const bool is_finish_requested, co_await control_.Poll(progress));
-      if (!options_.follows || is_finish_requested == end_time_.has_value()) continue;
-      end_time_.reset();
-      if (is_finish_requested) {
-        end_time_ = std::max(runtime_.GetUnixTime(), newest_time_) + kClockMarginMillis;
-      }
+      CO_ASSIGN_OR_RETURN(request_id_, co_await control_.Poll(progress));
     }
   }
 
@@ -241,12 +387,17 @@ class Exporter final : private changes::ChangeSink {
   archive::Archive& archive_;
   Runtime& runtime_;
   changes::SlotMirror& mirror_;
+  RedisCluster& target_;
   ExportControl& control_;
   TargetWriter& writer_;
   const ExportOptions& options_;
   archive::ReaderRegistration registration_;
   changes::LogFollower follower_;
+  TargetConnections inspection_connections_;
 
+  Phase phase_ = Phase::kCatchingUp;
+  ServerCounts eviction_counts_;
+  MonotonicTime next_eviction_check_time_;
   SlotSet absent_slots_ = SlotSet::All();  // Neither the mirror nor the follower has them.
   std::optional<changes::LogTrack> last_reset_;
   MonotonicTime next_plan_time_;
@@ -255,41 +406,17 @@ class Exporter final : private changes::ChangeSink {
 
   // Times of the shards.
   UnixMillis event_time_ = 0;
-  UnixMillis newest_time_ = 0;
   UnixMillis last_write_time_ = 0;
-  UnixMillis target_time_ = 0;          // The target has had every earlier write.
-  std::optional<UnixMillis> end_time_;  // Set while the export should end.
+  UnixMillis target_time_ = 0;  // The target has had every earlier write.
+
+  // Of the start, and later of the `--finish` with `barrier_request_id_`.
+  std::optional<changes::LogBarrier> barrier_;
+  std::string barrier_request_id_;
+  std::string request_id_;  // Of the waiting `--finish`, or empty.
 
   std::string activity_;  // A long step that is running.
   uint64_t reloaded_key_count_ = 0;
 };
-
-// The archive has this object once `--finish` has succeeded. It is not in the target, whose keys
-// must then equal the cluster's.
-std::string GetFinishMarkName(const RedisLocation& target) {
-  std::string text = std::to_string(target.database.value_or(0));
-  for (const Endpoint& seed : target.seeds) text += "," + seed.ToString();
-  return fmt::format("exports/{:016x}", ComputeChecksum(text));
-}
-
-// A supervisor may repeat the command of an export that has followed and finished.
-Task<Result<ReplacementPolicy>> SelectReplacementPolicy(archive::Archive& archive,
-                                                        const RedisLocation& target,
-                                                        const ExportOptions& options) {
-  if (!options.replaces_keys) co_return ReplacementPolicy::kNever;
-  if (!options.follows) co_return ReplacementPolicy::kAlways;
-  CO_ASSIGN_OR_RETURN(const auto mark, co_await archive.FindObject(GetFinishMarkName(target)));
-  co_return mark ? ReplacementPolicy::kAfterUnfinishedExport : ReplacementPolicy::kAlways;
-}
-
-Task<> WriteFinishMark(archive::Archive& archive, const RedisLocation& target) {
-  const Status status = co_await archive.WriteObject(GetFinishMarkName(target), {});
-  if (status || status.error().code == ErrorCode::kAlreadyExists) co_return;
-  LogWarning(
-      "cannot record the finish, so repeating this command with --replace would delete the "
-      "target's keys: {}",
-      status.error());
-}
 
 }  // namespace
 
@@ -302,12 +429,10 @@ Task<Result<UnixMillis>> RunExport(archive::Archive& archive, RedisCluster& targ
   ExportControl control(target);
   CO_ASSIGN_OR_RETURN(const ReplacementPolicy policy,
                       co_await SelectReplacementPolicy(archive, target.location(), options));
-  CO_ASSIGN_OR_RETURN(const TargetFeatures features, co_await control.Claim(policy));
+  CO_ASSIGN_OR_RETURN(const TargetFeatures features, co_await control.CheckTarget(policy));
   TargetWriter writer(target, features, control.run_id());
-  Exporter exporter(archive, *mirror, control, writer, options);
-  CO_ASSIGN_OR_RETURN(const UnixMillis time, co_await exporter.Run());
-  if (options.follows) co_await WriteFinishMark(archive, target.location());
-  co_return time;
+  Exporter exporter(archive, *mirror, target, control, writer, options);
+  co_return co_await exporter.Run();
 }
 
 }  // namespace pinkv

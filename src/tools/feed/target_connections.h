@@ -23,6 +23,8 @@ class TargetConnections {
   Runtime& runtime() const { return cluster_.runtime(); }
   // Each slot has an owner in it. It and the connections are valid until the next Reset.
   Task<Result<const RedisTopology*>> GetTopology();
+  // The next call fetches it again, and keeps the connections.
+  void ForgetTopology() { topology_.reset(); }
   // Calls for different endpoints may be concurrent.
   Task<Result<RedisConnection*>> Connect(Endpoint endpoint);
   // One attempt at the owner of `key`. The reply is valid until the next call.

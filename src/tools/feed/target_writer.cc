@@ -29,7 +29,7 @@ enum class Outcome : uint8_t { kDone, kWrongPosition, kCommandFailed, kHasMoreKe
 // The position has the suffix "!" unless every command has succeeded. A repetition of such a script
 // therefore finds a wrong position, and does not hide the failure. A clear is repeated until the
 // slot is empty, and only then advances the position.
-constexpr std::string_view kScript = R"(
+constexpr std::string_view kScriptBody = R"(
 local call, try, arguments = redis.call, redis.pcall, ARGV
 local kind, expected, position = ARGV[1], ARGV[2], ARGV[3]
 local current = call('GET', KEYS[1]) or '-'
@@ -37,6 +37,7 @@ if expected ~= '' and current ~= expected then
   return {current == position and kind ~= 'r' and 0 or 1}
 end
 if kind == 'v' then return {0} end
+count_write()
 local reply = kind == 'r' and try('DEL', KEYS[1]) or
               try('SET', KEYS[1], kind == 'c' and current or position .. '!')
 if type(reply) == 'table' and reply.err then return reply end
@@ -44,9 +45,13 @@ if kind == 'r' then return {0} end
 if kind == 'c' then
   local keys = call('CLUSTER', 'GETKEYSINSLOT', ARGV[4], 1000)
   for _, key in ipairs(keys) do
-    if key ~= KEYS[1] and key ~= ARGV[5] and key ~= ARGV[6] then call('UNLINK', key) end
+    if key ~= KEYS[1] and key ~= ARGV[5] and key ~= ARGV[6] then
+      count_write()
+      call('UNLINK', key)
+    end
   end
   if #keys == 1000 then return {3} end
+  count_write()
   call('SET', KEYS[1], position)
   return {0}
 end
@@ -56,13 +61,20 @@ while index <= count do
   index = first + (size < 0 and -size or size)
   local name = arguments[first]
   local key = arguments[name == 'XGROUP' and first + 2 or first + 1]
-  reply = (size > 0 or call('EXISTS', key) == 1) and try(unpack(arguments, first, index - 1))
+  reply = size > 0 or call('EXISTS', key) == 1
+  if reply then
+    count_write()
+    reply = try(unpack(arguments, first, index - 1))
+  end
   if not reply or type(reply) == 'table' and (reply.err or name == 'XCLAIM' and #reply == 0) then
     if kind == 'l' then return {2, key, name, reply.err or 'the entry is missing'} end
     if result[#result] ~= key then result[#result + 1] = key end
   end
 end
-if #result == 1 then call('SET', KEYS[1], position) end
+if #result == 1 then
+  count_write()
+  call('SET', KEYS[1], position)
+end
 return result
 )";
 
@@ -75,10 +87,15 @@ constexpr size_t kMinRoundBytes = 2 * kMiB;
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 constexpr size_t kSendBytes = 64 * kKiB;
 
+const std::string& GetScript() {
+  static const std::string kScript = fmt::format("{}{}", kCountWriteFunction, kScriptBody);
+  return kScript;
+}
+
 const std::string& GetScriptDigest() {
   static const std::string kDigest = [] {
     std::string digest(SHA_DIGEST_LENGTH, '\0');
-    SHA1(reinterpret_cast<const uint8_t*>(kScript.begin()), kScript.size(),
+    SHA1(reinterpret_cast<const uint8_t*>(GetScript().data()), GetScript().size(),
          reinterpret_cast<uint8_t*>(digest.data()));
     return absl::BytesToHexString(digest);
   }();
@@ -97,7 +114,7 @@ TargetWriter::TargetWriter(RedisCluster& cluster, TargetFeatures features, uint6
     : cluster_(cluster),
       features_(features),
       run_id_(run_id),
-      connections_(cluster, {"SCRIPT", "LOAD", kScript}),
+      connections_(cluster, {"SCRIPT", "LOAD", GetScript()}),
       slots_(kSlotCount),
       changed_(cluster.runtime()),
       scope_(cluster.runtime()) {
