@@ -62,6 +62,11 @@ change, though, and that change reaches the standby through the archive. Once ev
 standby has every write. So `--force` is a switchover without loss, which the way back needs anyway.
 It costs each primary one more GET every 1.5 s while an archive runs.
 
+The first version took a missing confirmation, after 6 s, for a lost source, and a pending handoff,
+after 2 s, for one that was never archived. Both lost writes (bugs 427 to 429 and 431). Now the
+operator says which case it is, by `--force`, and each case has its own proof: the retirement, or
+the catalog's end for each slot. A timeout only fails.
+
 ## Figures
 
 `bench/standby --shard-size 100MB`: two shards into three, 60,000 requests/s, a million members,

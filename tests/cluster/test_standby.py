@@ -137,9 +137,8 @@ def test_loses_a_region_and_returns_to_it(build, start_cluster, tmp_path):
     assert not writer.is_alive()
     assert_data(east)
     order_count = call(east, "INCRBY", "orders", 0)
-    # On a loaded machine the old cluster may see the mark too late, and the command says so.
-    assert 101 <= order_count <= acknowledged[-1]
-    assert order_count == acknowledged[-1] or "has all of them" not in output
+    assert order_count == acknowledged[-1]
+    assert "has all of them" in output
 
     west.run_admin_command("standby", "promote", "--detach")
     assert call(west, "INCR", "orders") == acknowledged[-1] + 1

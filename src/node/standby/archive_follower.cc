@@ -83,6 +83,11 @@ class FollowerRun {
 
   Task<Status> ReadEvents() {
     while (IsCurrent()) {
+      if (!context_.superseded_slots.empty()) {
+        CO_RETURN_IF_ERROR(co_await MarkAsOutdated(
+            (std::exchange(context_.superseded_slots, {}) & slots_) - unloaded_slots_,
+            "their log has ended, and another shard has a later snapshot of them"));
+      }
       const Result<std::optional<LogEvent>> event = follower_.ReadNextEvent();
       if (!event) {
         has_unreadable_log_ = event.error().code == ErrorCode::kDataLoss;
@@ -115,6 +120,11 @@ class FollowerRun {
       CO_RETURN_IF_ERROR(omitted_slots);
       encoder_.EndEvent(Encode(position), *omitted_slots);
       co_return co_await MarkAsOutdated(*omitted_slots, "the log does not describe some writes");
+    }
+    // A promotion tells from the stored positions which handoffs the slots have passed.
+    if (event.is_activation) {
+      const std::string encoded = Encode(position);
+      for (const SlotId slot : event.slots->ToVector()) encoder_.AddPosition(slot, encoded);
     }
     retired_slots_ = retired_slots_ | event.retired_slots;
     if (!event.flushed_slots.empty()) {

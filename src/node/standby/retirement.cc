@@ -1,5 +1,6 @@
 #include "node/standby/retirement.h"
 
+#include "base/condition.h"
 #include "node/standby/standby_formats.h"
 #include "server/following/session_changes.h"
 #include "streaming/archiver/uploader.h"
@@ -11,9 +12,11 @@ namespace {
 constexpr Duration kMarkPollInterval = 1500ms;
 constexpr Duration kSlotPollInterval = 100ms;
 
-// The uploader reports an unreachable store.
-Task<PromotionMark> WaitForMark(Runtime& runtime, const ObjectStoreFactory& open_store,
+// The uploader reports an unreachable store, but not a failure of this one object.
+Task<PromotionMark> WaitForMark(Store& store, const ObjectStoreFactory& open_store,
                                 const ArchiveSettings& settings) {
+  Runtime& runtime = store.context().runtime;
+  Condition unreadable(store.conditions(), "promotion_mark_unreadable", Severity::kWarning);
   std::unique_ptr<archive::Archive> source;
   for (;; co_await runtime.Sleep(kMarkPollInterval)) {
     if (source == nullptr) {
@@ -22,7 +25,14 @@ Task<PromotionMark> WaitForMark(Runtime& runtime, const ObjectStoreFactory& open
                    .value_or(nullptr);
     }
     if (source == nullptr) continue;
-    if (const auto mark = co_await FindPromotionMark(*source); mark && *mark) co_return **mark;
+    const auto mark = co_await FindPromotionMark(*source);
+    if (mark && *mark) co_return **mark;
+    if (mark) {
+      unreadable.Clear();
+    } else if (co_await source->CheckRoot() && !co_await FindPromotionMark(*source)) {
+      unreadable.Raise(fmt::format(
+          "the cluster takes writes, although a standby may have been promoted: {}", mark.error()));
+    }
   }
 }
 
@@ -31,7 +41,7 @@ Task<PromotionMark> WaitForMark(Runtime& runtime, const ObjectStoreFactory& open
 Task<> RetireAfterPromotion(ServedCopy& copy, ObjectStoreFactory open_store,
                             ArchiveSettings settings) {
   Runtime& runtime = copy.store.context().runtime;
-  const PromotionMark mark = co_await WaitForMark(runtime, open_store, settings);
+  const PromotionMark mark = co_await WaitForMark(copy.store, open_store, settings);
   // Each primary decides alone, and this number is the same on all of them.
   const SourceSession session{.number = static_cast<uint64_t>(std::max<UnixMillis>(mark.time, 1)),
                               .kind = SourceKind::kRetired,

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/slot_ranges.h"
+#include "node/standby/archive_end.h"
 #include "server/following/session_changes.h"
 #include "streaming/archive/scratch_store.h"
 #include "streaming/archive/time_text.h"
@@ -22,6 +23,9 @@ constexpr Duration kIdleDelay = 200ms;
 constexpr Duration kCatalogInterval = 2s;
 // A failed load may have replayed hours of log.
 constexpr Duration kMaxRetryDelay = 1min;
+// A log that has stood still for so long may never get its end, as when its region is lost.
+constexpr Duration kMinStallDuration = 10s;
+constexpr Duration kMaxStallCheckInterval = 5min;
 // So high that the slot skips every transaction of a follower that has not seen the load yet.
 constexpr uint64_t kSequenceIncrement = uint64_t{1} << 32;
 
@@ -68,13 +72,9 @@ class SlotLoader {
 
   // An outdated slot gains nothing from a plan that ends where its log did.
   SlotSet SelectImprovedSlots(const archive::Catalog& catalog, const RestorePlan& plan) const {
-    const archive::LogPiece& piece = plan.pieces.back();
-    const bool reaches_end =
-        piece.end.position == catalog.shards.at(piece.shard).spans.back().end.position;
     return FilterSlots(plan.slots, [&](SlotId slot) {
       const std::optional<StandbyPosition> position = FindStandbyPosition(store_, slot);
-      return !position ||
-             (position->is_outdated && (reaches_end || plan.time > position->point.time));
+      return !position || (position->is_outdated && IsImprovement(catalog, plan, *position));
     });
   }
 
@@ -163,9 +163,36 @@ class SlotLoader {
   SlotSet loaded_slots_;  // By the last LoadAvailableSlots.
 };
 
+Task<Status> FindSupersededSlots(StandbyContext& context) {
+  CO_ASSIGN_OR_RETURN(const archive::Catalog catalog, co_await LoadCatalog(context.archive));
+  const ArchiveEnd end(catalog);
+  const Store& store = context.copy.store;
+  context.superseded_slots = FilterSlots(GetStandbySlots(store), [&](SlotId slot) {
+    const std::optional<StandbyPosition> position = FindStandbyPosition(store, slot);
+    return position && !position->is_outdated &&
+           end.FindContinuation(slot, *position) == Continuation::kSnapshot;
+  });
+  co_return {};
+}
+
+Task<> WatchForStalledLog(StandbyContext& context) {
+  for (Duration delay = kMinStallDuration;;) {
+    const std::optional<UnixMillis> time = context.follower_time;
+    const MonotonicTime deadline = context.copy.runtime.Now() + delay;
+    while (context.follower_time == time && context.copy.runtime.Now() < deadline) {
+      co_await context.copy.runtime.Sleep(kIdleDelay);
+    }
+    const bool is_checked =
+        time && context.follower_time == time && co_await FindSupersededSlots(context);
+    delay = is_checked ? std::min<Duration>(2 * delay, kMaxStallCheckInterval) : kMinStallDuration;
+  }
+}
+
 }  // namespace
 
 Task<> LoadSlotsWhenNeeded(StandbyContext& context) {
+  TaskScope scope(context.copy.runtime);
+  scope.Spawn(WatchForStalledLog(context));
   SlotLoader loader(context);
   co_await loader.Run();
 }

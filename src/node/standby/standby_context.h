@@ -27,6 +27,8 @@ struct StandbyContext {
   // From which each of them needs the archive's log.
   std::optional<UnixMillis> load_time{};
   std::optional<UnixMillis> follower_time{};
+  // The loader has found a later state of them than their log leads to. The follower takes them.
+  SlotSet superseded_slots{};
 };
 
 }  // namespace pinkv::standby

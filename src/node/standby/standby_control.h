@@ -1,7 +1,8 @@
-// What the `pinkv standby` commands do. They run outside the cluster, and can be repeated.
+// What the `pinkv standby` commands do, apart from promotion.h. They run outside the cluster, and
+// can be repeated.
 #pragma once
 
-#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,6 +22,7 @@ struct StandbyStatus {
 
   SlotSet unloaded_slots{};
   SlotSet outdated_slots{};    // They serve their old data until they are loaded again.
+  SlotSet unloadable_slots{};  // Their last load has failed for a lasting cause.
   SlotSet retired_slots{};     // They have the last write of a source that has seen the promotion.
   SlotSet unreported_slots{};  // Their primary has just started, or cannot open the archive.
   std::optional<UnixMillis> source_time{};  // Every loaded slot has the writes until then.
@@ -29,9 +31,11 @@ struct StandbyStatus {
   bool is_loading = false;
   bool awaits_handoff = false;
   std::map<ShardId, LogPosition> log_positions{};  // The lowest in each of the source's shards.
+  std::map<SlotId, StandbyPosition> positions{};   // The stored ones. Only with `has_positions`.
 };
 
-Task<Result<StandbyStatus>> FetchStandbyStatus(const ClusterAccess& cluster);
+Task<Result<StandbyStatus>> FetchStandbyStatus(const ClusterAccess& cluster,
+                                               bool has_positions = false);
 
 // Fails unless `source` is another cluster's continuous archive with a restorable time, and the
 // cluster can become its standby.
@@ -40,16 +44,6 @@ Task<Status> CheckStandbySource(const ClusterAccess& cluster, archive::Archive& 
 Task<Status> StartStandby(const ClusterAccess& cluster, archive::Archive& source,
                           bool replaces_keys);
 
-struct PromotionOptions {
-  bool is_forced = false;  // The archive may still advance.
-  bool waits = false;      // Otherwise it fails unless the standby catches up within 10 s.
-  std::function<void(const StandbyStatus&)> report_wait{};  // Called every few seconds.
-};
-
-// Marks the archive, waits until the standby has all of it, and opens the slots. Returns the last
-// status before that. A failure before the mark changes nothing.
-Task<Result<StandbyStatus>> PromoteStandby(const ClusterAccess& cluster, archive::Archive& source,
-                                           PromotionOptions options);
 // Opens the slots with the data that they have, and does not use the archive. Fails if a slot was
 // never loaded.
 Task<Result<StandbyStatus>> DetachStandby(const ClusterAccess& cluster);

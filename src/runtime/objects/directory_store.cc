@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <tuple>
 
 #include "base/units.h"
 #include "runtime/objects/blocking_store.h"
@@ -36,10 +37,24 @@ Status SyncDirectory(const fs::path& path) {
   return MakeStoreError(errno, "sync directory", path);
 }
 
+// Objects have the mode 0600, so the nodes could not read one that belongs to root. It therefore
+// gets the owner of `directory`. A mount that maps root to another user refuses that, and has
+// chosen the owner itself.
+void InheritOwner(const FileDescriptor& file, const fs::path& directory) {
+  struct stat owner{};
+  if (geteuid() == 0 && stat(directory.c_str(), &owner) == 0) {
+    std::ignore = fchown(file.get(), owner.st_uid, owner.st_gid);
+  }
+}
+
 Status CreateDirectories(const fs::path& path) {
   if (access(path.c_str(), F_OK) == 0) return {};
   if (errno == ENOENT) RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+  if (mkdir(path.c_str(), S_IRWXU) == 0) {
+    InheritOwner(
+        FileDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC)),
+        path.parent_path());
+  } else if (errno != EEXIST) {
     return MakeStoreError(errno, "create directory", path);
   }
   return SyncDirectory(path.parent_path());
@@ -68,6 +83,7 @@ class DirectoryStore final : public BlockingStore {
     const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
     if (!file.is_valid()) return MakeStoreError(errno, "create", temporary_path);
     const absl::Cleanup remove_temporary_name = [&] { unlink(temporary_path.c_str()); };
+    InheritOwner(file, root_);
     RETURN_IF_ERROR(WriteAndSync(file, content, path));
     RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
     const int error_number = link(temporary_path.c_str(), path.c_str()) == 0 ? 0 : errno;

@@ -1,5 +1,5 @@
 #include "cluster/metadata/json.h"
-#include "node/standby/standby_control.h"
+#include "node/standby/promotion.h"
 #include "streaming/archive/time_text.h"
 #include "tools/cli/output.h"
 #include "tools/cli/peer_options.h"
@@ -20,6 +20,7 @@ struct StandbyArguments {
   ObjectLocation location;
   bool replaces_keys = false;
   bool is_forced = false;
+  bool accepts_data_loss = false;
   bool detaches = false;
   bool waits = false;
   bool prints_json = false;
@@ -122,8 +123,12 @@ Task<Result<StandbyStatus>> MarkAndPromote(const ClusterAccess& cluster,
   const auto report_wait = [&](const StandbyStatus& status) {
     PrintText(stderr, "{}", FormatStatus(status, runtime.GetUnixTime()));
   };
-  co_return co_await standby::PromoteStandby(cluster, **opened,
-                                             {arguments.is_forced, arguments.waits, report_wait});
+  co_return co_await standby::PromoteStandby(
+      cluster, **opened,
+      {.is_forced = arguments.is_forced && !arguments.accepts_data_loss,
+       .waits = arguments.waits,
+       .report_wait = report_wait,
+       .is_source_partly_lost = arguments.accepts_data_loss});
 }
 
 Task<Status> RunPromote(ClusterClient& client, const ClusterAccess& cluster,
@@ -199,7 +204,12 @@ void DefineStandbySubcommands(CommandRegistry& registry) {
   CLI::App& promote = add_command(
       "promote", "Take writes, and tell the archive's cluster to stop its own", RunPromote);
   CLI::Option* force =
-      promote.add_flag("--force", arguments.is_forced, "Promote although that cluster is running");
+      promote.add_flag("--force", arguments.is_forced,
+                       "A planned switch: stop that cluster's writes, and wait for its last one");
+  promote
+      .add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                "Give up the unarchived writes of that cluster's shards that archive nothing")
+      ->needs(force);
   promote
       .add_flag("--detach", arguments.detaches,
                 "Take writes at once, and neither read the archive nor stop that cluster")

@@ -1,6 +1,8 @@
 #include "runtime/objects/object_store.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -48,6 +50,17 @@ TEST_F(DirectoryStoreTest, CreatesReadsListsAndDeletes) {
     Unwrap(runtime_->RunTask(store_->DeleteObject(name)));
   EXPECT_THAT(ListChildren(""), ElementsAre("b"));
   EXPECT_EQ(GetErrorCode(runtime_->RunTask(store_->ReadObject("a/1", 1))), ErrorCode::kNotFound);
+}
+
+TEST_F(DirectoryStoreTest, ObjectsOfRootBelongToTheOwnerOfTheDirectory) {
+  constexpr uid_t kNodeUser = 65534;
+  if (chown(directory_.path().c_str(), kNodeUser, kNodeUser) != 0) GTEST_SKIP() << "needs root";
+  Unwrap(runtime_->RunTask(CreateObject("a/b", "content")));
+  for (const char* name : {"/new", "/new/a", "/new/a/b"}) {
+    struct stat status{};
+    ASSERT_EQ(stat((directory_.path() + name).c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, kNodeUser) << name;
+  }
 }
 
 TEST_F(DirectoryStoreTest, OneOfConcurrentCreationsSucceeds) {
