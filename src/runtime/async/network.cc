@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <coroutine>
 
 #include "runtime/async/socket_buffers.h"
 
@@ -33,5 +34,7 @@ Task<Status> Socket::ReceiveInto(std::span<char>& output) {
     CO_RETURN_IF_ERROR(co_await Receive());
   }
 }
+
+Task<> Socket::WaitForMoreInput(size_t /*byte_count*/) { co_await std::suspend_always(); }
 
 }  // namespace pinkv

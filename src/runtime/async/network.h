@@ -72,8 +72,18 @@ class Socket {
   // Lives as long as the socket. Not null after DeferInputToTick, on a node's runtime.
   virtual const InputTimer* FindInputTimer() const { return nullptr; }
   // Returns once the peer has closed at least its sending side, or the connection is broken. It may
-  // run beside Receive. A close behind more input than the socket buffers is not noticed.
+  // run beside Receive. A close behind input that no receive has returned may take BufferInput.
   virtual Task<> WaitForPeerClose() = 0;
+  // After DeferInputToTick, and not beside Receive: takes input that has arrived, beyond the
+  // socket's bound and despite a pause, until about `byte_count` bytes await the next receives.
+  // Returns the number that do. input() and its views do not change.
+  virtual size_t BufferInput(size_t /*byte_count*/) { return 0; }
+  // Returns once BufferInput may yield more than `byte_count`.
+  virtual Task<> WaitForMoreInput(size_t byte_count);
+  // For the BufferInput of a socket that wraps this one: the two parts of a receive of such bytes.
+  // The first extends input(), and the second updates the InputTimer.
+  virtual void PublishBufferedInput() {}
+  virtual void PublishInputTimes() {}
   // Advises the peer to keep at most `byte_count` bytes in the network. The kernel may raise the
   // limit again, so the caller repeats the call as it receives.
   virtual void LimitReceiveWindow(size_t /*byte_count*/) {}

@@ -1,7 +1,8 @@
 // OpenSSL makes no system call here: its BIO reads from and appends to the memory buffers of the
 // wrapped socket, the transport.
 //
-// Invariant: after the first failure of an SSL function, none is called again on that session.
+// Invariant: after the first failure of an SSL function, none is called again on that session. The
+// peer's close_notify is no failure: like a FIN, it ends only the input.
 #include "runtime/security/tls_socket.h"
 
 #include <openssl/err.h>
@@ -20,6 +21,7 @@ namespace {
 
 // About 100 microseconds of encryption.
 constexpr size_t kMaxEncryptedBytesPerStep = 256 * kKiB;
+constexpr const char* kClosedByPeer = "closed by peer";
 
 int ReadFromTransport(BIO* bio, char* data, size_t capacity, size_t* size) {
   auto& transport = *static_cast<Socket*>(BIO_get_data(bio));
@@ -54,6 +56,7 @@ class TlsSocket final : public Socket {
       : executor_(executor),
         transport_(std::move(transport)),
         session_(std::move(session)),
+        input_ended_(executor),
         output_queued_(executor),
         output_encrypted_(executor),
         scope_(executor) {
@@ -91,9 +94,9 @@ class TlsSocket final : public Socket {
   bool HasRejectedCertificate() const { return SSL_get_verify_result(session_.get()) != X509_V_OK; }
 
   Task<Status> Receive() override {
-    input_.InvalidateViews();
+    BeginReceive();
     for (DecryptInput(); input_.unpublished_size() == 0; DecryptInput()) {
-      CO_RETURN_IF_ERROR(status_);
+      CO_RETURN_IF_ERROR(GetInputStatus());
       CO_RETURN_IF_ERROR(co_await transport_->Receive());
     }
     input_.Publish();
@@ -101,9 +104,9 @@ class TlsSocket final : public Socket {
   }
 
   ReceiveOutcome TryReceive(InputListener& listener) override {
-    input_.InvalidateViews();
+    BeginReceive();
     for (DecryptInput(); input_.unpublished_size() == 0; DecryptInput()) {
-      if (!status_) return ReceiveOutcome::kEnded;
+      if (!IsInputOpen()) return ReceiveOutcome::kEnded;
       const ReceiveOutcome outcome = transport_->TryReceive(listener);
       if (outcome != ReceiveOutcome::kReceived) return outcome;
     }
@@ -117,7 +120,7 @@ class TlsSocket final : public Socket {
   Task<Status> ReceiveInto(std::span<char>& output) override {
     input_.MoveTo(output);
     for (DecryptInput(output); !output.empty(); DecryptInput(output)) {
-      CO_RETURN_IF_ERROR(status_);
+      CO_RETURN_IF_ERROR(GetInputStatus());
       CO_RETURN_IF_ERROR(co_await transport_->Receive());
     }
     co_return {};
@@ -126,7 +129,32 @@ class TlsSocket final : public Socket {
   std::string_view input() const override { return input_.view(); }
   void Consume(size_t size) override { input_.Consume(size); }
   const InputTimer* FindInputTimer() const override { return transport_->FindInputTimer(); }
-  Task<> WaitForPeerClose() override { return transport_->WaitForPeerClose(); }
+
+  Task<> WaitForPeerClose() override {
+    bool is_transport_closed = false;
+    const auto watch_transport = [&]() -> Task<> {
+      co_await transport_->WaitForPeerClose();
+      is_transport_closed = true;
+      input_ended_.NotifyAll();
+    };
+    TaskScope scope(executor_, executor_.current_group());
+    scope.Spawn(watch_transport());
+    while (IsInputOpen() && !is_transport_closed) co_await input_ended_.Wait();
+  }
+
+  size_t BufferInput(size_t byte_count) override {
+    while (IsInputOpen() && input_.unpublished_size() < byte_count &&
+           transport_->BufferInput(1) > 0) {
+      transport_->PublishBufferedInput();
+      DecryptInput();
+    }
+    return input_.unpublished_size();
+  }
+
+  Task<> WaitForMoreInput(size_t byte_count) override {
+    if (input_.unpublished_size() > byte_count) co_return;
+    co_await (IsInputOpen() ? transport_->WaitForMoreInput(0) : Socket::WaitForMoreInput(0));
+  }
 
   void Send(std::string_view bytes) override {
     output_.Append(bytes);
@@ -162,6 +190,17 @@ class TlsSocket final : public Socket {
   Endpoint GetPeerEndpoint() const override { return transport_->GetPeerEndpoint(); }
 
  private:
+  bool IsInputOpen() const { return status_ && !has_close_notify_; }
+
+  Status GetInputStatus() const {
+    return status_ && has_close_notify_ ? MakeConnectionError(kClosedByPeer) : status_;
+  }
+
+  void BeginReceive() {
+    input_.InvalidateViews();
+    if (input_.unpublished_size() > 0) transport_->PublishInputTimes();
+  }
+
   // Returns the number of bytes written to `output`, which is 0 if the record is incomplete.
   size_t DecryptRecord(std::span<char> output) {
     size_t size = 0;
@@ -169,12 +208,18 @@ class TlsSocket final : public Socket {
     has_pending_plaintext_ =
         result == 1 && size == output.size() && SSL_pending(session_.get()) > 0;
     if (result == 1) return size;
-    if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) RecordFailure();
+    const int error = SSL_get_error(session_.get(), 0);
+    if (error == SSL_ERROR_ZERO_RETURN) {
+      has_close_notify_ = true;
+      input_ended_.NotifyAll();
+    } else if (error != SSL_ERROR_WANT_READ) {
+      RecordFailure();
+    }
     return 0;
   }
 
   bool CanDecrypt() const {
-    return status_ && (has_pending_plaintext_ || !transport_->input().empty());
+    return IsInputOpen() && (has_pending_plaintext_ || !transport_->input().empty());
   }
 
   void DecryptInput() {
@@ -215,12 +260,17 @@ class TlsSocket final : public Socket {
   }
 
   void RecordFailure() {
-    std::string cause = ERR_peek_error() != 0 ? TakeOpenSslError() : "closed by peer";
+    std::string cause = ERR_peek_error() != 0 ? TakeOpenSslError() : kClosedByPeer;
     if (const auto result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
       cause += fmt::format(" ({})", X509_verify_cert_error_string(result));
     }
-    status_ = MakeError(ErrorCode::kUnavailable, "TLS connection to {}: {}",
-                        GetPeerEndpoint().ToString(), cause);
+    status_ = MakeConnectionError(cause);
+    input_ended_.NotifyAll();
+  }
+
+  Status MakeConnectionError(std::string_view cause) const {
+    return MakeError(ErrorCode::kUnavailable, "TLS connection to {}: {}",
+                     GetPeerEndpoint().ToString(), cause);
   }
 
   Executor& executor_;
@@ -228,8 +278,10 @@ class TlsSocket final : public Socket {
   OpenSslPointer<SSL> session_;
   Status status_;
   bool has_pending_plaintext_ = false;  // OpenSSL holds the rest of a decrypted record.
+  bool has_close_notify_ = false;
   InputBuffer input_;
   OutputQueue output_;  // Not encrypted yet.
+  Notifier input_ended_;
   Notifier output_queued_;
   Notifier output_encrypted_;
   TaskScope scope_;

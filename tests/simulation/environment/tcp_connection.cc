@@ -35,7 +35,7 @@ class SimulatedSocket final : public Socket {
 
   ReceiveOutcome TryReceive(InputListener& listener) override {
     const ReceiveOutcome outcome =
-        is_paused_ && !connection_->arrived_.empty() ? ReceiveOutcome::kPaused : TakeArrivedBytes();
+        is_paused_ && CountUnreceivedBytes() > 0 ? ReceiveOutcome::kPaused : TakeArrivedBytes();
     connection_->listener_ = outcome == ReceiveOutcome::kPending ? &listener : nullptr;
     return outcome;
   }
@@ -58,6 +58,15 @@ class SimulatedSocket final : public Socket {
     while (connection_->status_ && !connection_->is_peer_closed_) {
       co_await connection_->input_changed_.Wait();
     }
+  }
+
+  size_t BufferInput(size_t byte_count) override {
+    if (buffered_.size() < byte_count) BufferArrivedBytes();
+    return CountUnreceivedBytes();
+  }
+
+  Task<> WaitForMoreInput(size_t byte_count) override {
+    while (CountUnreceivedBytes() <= byte_count) co_await connection_->input_changed_.Wait();
   }
 
   void Send(std::string_view bytes) override {
@@ -96,29 +105,39 @@ class SimulatedSocket final : public Socket {
   }
 
  private:
+  static void MoveBytes(std::string& source, std::string& target) {
+    if (target.empty()) return target.swap(source);
+    target += std::exchange(source, {});
+  }
+
+  size_t CountUnreceivedBytes() const { return buffered_.size() + connection_->arrived_.size(); }
+
+  // Opens the peer's window.
+  void BufferArrivedBytes() {
+    if (const auto peer = connection_->peer_.lock()) {
+      peer->outstanding_bytes_ -= connection_->arrived_.size();
+      if (!peer->output_.empty()) peer->RequestFlush();
+    }
+    MoveBytes(connection_->arrived_, buffered_);
+  }
+
   ReceiveOutcome TakeArrivedBytes() {
     TcpConnection& connection = *connection_;
     // A new allocation, so that AddressSanitizer reports views that were kept for too long.
     if (consumed_size_ > 0) input_.substr(std::exchange(consumed_size_, 0)).swap(input_);
-    if (connection.arrived_.empty()) {
+    if (CountUnreceivedBytes() == 0) {
       const bool is_open = connection.status_ && !connection.is_peer_closed_;
       return is_open ? ReceiveOutcome::kPending : ReceiveOutcome::kEnded;
     }
-    if (const auto peer = connection.peer_.lock()) {
-      peer->outstanding_bytes_ -= connection.arrived_.size();
-      if (!peer->output_.empty()) peer->RequestFlush();
-    }
-    if (input_.empty()) {
-      input_.swap(connection.arrived_);
-    } else {
-      input_ += std::exchange(connection.arrived_, {});
-    }
+    BufferArrivedBytes();
+    MoveBytes(buffered_, input_);
     connection.input_timer_.PublishInput();
     return ReceiveOutcome::kReceived;
   }
 
   std::shared_ptr<TcpConnection> connection_;
   std::string input_;
+  std::string buffered_;  // By BufferInput.
   size_t consumed_size_ = 0;
   bool is_paused_ = false;
 };

@@ -90,6 +90,38 @@ TEST_P(NetworkContractTest, DeferredInputIsCompleteAfterBackpressureAndBeforeIts
   EXPECT_EQ(late_receiver->input(), "last");
 }
 
+TEST_P(NetworkContractTest, BufferedInputRevealsACloseAndKeepsViewsAndOrder) {
+  if (GetParam() == RuntimeKind::kPoll) GTEST_SKIP() << "only a node's sockets buffer input";
+  for (const bool is_paused : {false, true}) {
+    auto sender = RunTask(network.Connect(endpoint)).value();
+    const auto receiver = RunTask(listener->Accept()).value();
+    receiver->DeferInputToTick();
+    sender->Send("first");
+    ASSERT_TRUE(RunTask(ReceiveAtLeast(*receiver, 5)));
+    const std::string_view view = receiver->input();
+    receiver->SetInputPaused(is_paused);
+    const std::string expected = MakeRandomBytes(16 * kMiB);
+    sender->Send(expected);
+    const auto buffer_input = [&]() -> Task<> {
+      for (size_t size = 0;; co_await runtime().Yield()) {
+        co_await receiver->WaitForMoreInput(size);
+        size = receiver->BufferInput(size + 64 * kKiB);
+      }
+    };
+    TaskScope scope(runtime());
+    scope.Spawn(buffer_input());
+    ASSERT_TRUE(RunTask(sender->WaitForOutput(0)));
+    sender.reset();
+    RunTask(receiver->WaitForPeerClose());
+    scope.CancelAll();
+    EXPECT_EQ(view, "first");
+    EXPECT_EQ(receiver->input(), "first");
+    receiver->Consume(5);
+    ASSERT_TRUE(RunTask(ReceiveAtLeast(*receiver, expected.size())));
+    EXPECT_TRUE(receiver->input() == expected);
+  }
+}
+
 TEST_P(NetworkContractTest, CallsListenerOnceAfterPendingReceive) {
   struct CountingListener final : InputListener {
     void HandleReadableSocket() override { ++call_count; }
