@@ -25,7 +25,9 @@ the node login, the limit on unread output and the order of replies and pushes w
 Links open at the node's first subscription; a cluster without subscribers has none.
 
 SUBSCRIBE waits for the replies of all links. A link whose oldest request is 1 s old is not waited
-for, so a paused node costs 1 s once, instead of once per subscription.
+for, so a paused node costs 1 s once, instead of once per subscription. A link [checks
+which node answers](bug-416-reused-address-duplicates-messages.md), and a starting node [keeps its
+messages](bug-417-restarted-node-drops-messages.md) until the links are back.
 
 ## Within a node
 
@@ -37,8 +39,10 @@ In Redis the fan-out slows the publisher, because both share a thread. Here a pu
 outrun another loop, so PUBLISH waits while 1 MiB is queued. The wait ends after 100 ms, or one
 stalled loop would stop every publisher of the node.
 
-Patterns are tested one by one, as in Redis. An index by literal prefix would help from thousands of
-patterns on; no library that was read creates that many.
+Patterns were first tested one by one and to their end, as in Redis, because no library that was
+read creates thousands. But any user can, and [stalled every node](bug-442-patterns-stall-nodes.md)
+that way. Now an index by literal prefix selects them, and each search has a limit. The broker and
+the links pass on what they cannot decide, and the subscriber's own port disconnects it.
 
 ## Order with writes
 

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "cluster/membership/timeouts.h"
 #include "storage/retention/disk_space_manager.h"
+#include "storage/store/unapplied_ownership.h"
 
 namespace pinkv {
 namespace {
@@ -99,12 +100,12 @@ bool CanBeginDeferral(const CopyContext& context) {
          CountBacklogBytes(store) <= kMaxUnappliedBytes;
 }
 
-// Returns when the deferral has ended or has to.
-Task<> SuperviseDeferral(CopyContext& context) {
+// Returns when the deferral has ended or has to. The copy's port routes by the applied ownership.
+Task<> SuperviseDeferral(CopyContext& context, UnappliedOwnership& ownership) {
   Runtime& runtime = context.runtime;
   MonotonicTime deadline = runtime.Now() + kResumptionDelay;
   while (context.store.is_apply_deferred() && runtime.Now() < deadline &&
-         HasRoomForBacklog(context)) {
+         HasRoomForBacklog(context) && ownership.FindOwnedSlots(context.store) == nullptr) {
     co_await runtime.Sleep(kPollInterval);
     const ShardRecord* record = FindShard(*context.cluster.view(), context.shard);
     const bool is_removed = record == nullptr || record->FindMember(context.self.copy) == nullptr;
@@ -120,20 +121,21 @@ Task<> DeferApplyWhileReplaced(CopyContext& context) {
   uint64_t request_count = store.apply_request_count();
   MonotonicTime request_time = runtime.Now();
   Duration min_idle_time = kMinIdleTime;
+  UnappliedOwnership ownership;
   while (true) {
     co_await context.cluster.changed().WaitFor(kPollInterval);
     if (std::exchange(request_count, store.apply_request_count()) != store.apply_request_count()) {
       request_time = runtime.Now();
     }
     if (runtime.Now() - request_time < min_idle_time || !CanBeginDeferral(context) ||
-        !HasRoomForBacklog(context)) {
+        !HasRoomForBacklog(context) || ownership.FindOwnedSlots(store) != nullptr) {
       continue;
     }
     LogInfo("{}: is being replaced, and applies no log after address {}", context.GetName(),
             store.applied().address);
     store.DeferApply();
     runtime.ReachProbe("replication.apply_deferred");
-    co_await SuperviseDeferral(context);
+    co_await SuperviseDeferral(context, ownership);
     min_idle_time = store.is_apply_deferred() ? kMinIdleTime : kMinIdleTimeAfterInterruption;
     LogInfo("{}: applies its log again from address {}", context.GetName(),
             store.applied().address);

@@ -2,8 +2,8 @@
 // replica that stays.
 //
 // It still acknowledges, confirms reads and is sealed like any voter, so durability is the same.
-// Its indexes are needed only if it is read, or if the replacement or that other replica fails, and
-// it then replays its log. See journal/file-shipping.md.
+// It replays its log if it is read, if a client waits on it, if the shard's slots change, or if the
+// replacement or that other replica fails. See journal/file-shipping.md.
 #pragma once
 
 #include "cluster/membership/copy_context.h"

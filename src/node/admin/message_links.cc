@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/logging.h"
@@ -23,6 +25,8 @@ constexpr Duration kSilenceTimeout = 10s;
 constexpr Duration kMinReconnectDelay = 50ms;
 constexpr Duration kMaxReconnectDelay = 1s;
 constexpr size_t kMaxRequestBytes = 64 * kKiB;
+// Once a starting node accepts subscriptions, every link to it connects within this time.
+constexpr Duration kStartupHoldTime = kMaxReconnectDelay + 500ms;
 
 struct LocalTopics {
   std::set<Topic> topics;
@@ -37,28 +41,51 @@ class MessageLink {
     MonotonicTime time;
   };
 
-  MessageLink(NodeLoop& loop, const LocalTopics& local, Notifier& progress, Endpoint endpoint)
+  MessageLink(NodeLoop& loop, const LocalTopics& local, Notifier& progress, const NodeRecord& node)
       : loop_(loop),
         local_(local),
         progress_(progress),
-        endpoint_(std::move(endpoint)),
+        node_name_(node.name),
+        endpoint_(node.seed_endpoint),
+        shard_added_(loop.runtime),
         scope_(loop.runtime) {
-    requests_.push_back({1, loop.runtime.Now()});
-    scope_.Spawn(Run());
+    Reconnect();
   }
 
   const Endpoint& endpoint() const { return endpoint_; }
-  // The oldest one without a reply. The first attempt to connect counts as one.
-  const Request* FindPendingRequest() const {
-    return requests_.empty() ? nullptr : &requests_.front();
+  // The oldest one without a reply. Unsent topics count as one, and so does an attempt to connect
+  // that may succeed.
+  std::optional<Request> FindPendingRequest() const {
+    if (listing_time_) return Request{1, *listing_time_};
+    if (requests_.empty()) return std::nullopt;
+    // The requests of a listing may follow later changes.
+    const uint64_t first_version = listing_request_count_ > 0 ? 1 : requests_.front().first_version;
+    return Request{first_version, requests_.front().time};
+  }
+
+  // A node that starts writes its record. The link may then be in its backoff, in an attempt whose
+  // packets were lost, or connected to the previous process.
+  void ObserveRecord(const NodeRecord& node, Revision revision) {
+    is_node_down_ = node.is_down;
+    const Revision previous_revision = std::exchange(record_revision_, revision);
+    if (previous_revision == 0 || previous_revision == revision || node.is_down) return;
+    socket_ != nullptr ? SendRequest({}, local_.version + 1) : Reconnect();
   }
 
   // Only a node with a copy of `shard` needs its channels.
   void AddShard(ShardId shard) {
-    if (!shards_.insert(shard).second) return;
-    SendTopics([&](const Topic& topic) {
-      return topic.kind == TopicKind::kShardChannel && topic.shard == shard;
-    });
+    if (!shards_.insert(shard).second || socket_ == nullptr) return;
+    added_shards_.insert(shard);
+    if (!listing_time_) listing_time_ = loop_.runtime.Now();
+    shard_added_.NotifyAll();
+  }
+
+  // Ends a backoff, so that no subscription is confirmed without a node that is reachable again.
+  void PrepareForNewTopic() {
+    if (backoff_start_time_ && IsNodeExpected() &&
+        loop_.runtime.Now() >= *backoff_start_time_ + kMinReconnectDelay) {
+      Reconnect();
+    }
   }
 
   void SendChanges(std::span<const TopicChange> changes, uint64_t first_version) {
@@ -78,12 +105,48 @@ class MessageLink {
   }
 
  private:
-  void SendTopics(absl::FunctionRef<bool(const Topic&)> is_selected) {
-    std::vector<TopicChange> changes;
-    for (const Topic& topic : local_.topics) {
-      if (is_selected(topic)) changes.push_back({topic, /*is_added=*/true});
+  bool IsNodeExpected() const { return !is_node_down_ && !has_other_node_answered_; }
+
+  // Requires that the link is not connected.
+  void Reconnect() {
+    scope_.CancelAll();
+    backoff_start_time_.reset();
+    if (!listing_time_) listing_time_ = loop_.runtime.Now();
+    scope_.Spawn(Run());
+  }
+
+  // Sends all topics, and then the channels of each added shard. Never returns.
+  Task<Status> SendListings() {
+    CO_RETURN_IF_ERROR(co_await SendTopics(Topic{}, [](const Topic&) { return true; }));
+    while (true) {
+      while (added_shards_.empty()) {
+        listing_time_.reset();
+        listing_request_count_ = requests_.size();
+        progress_.NotifyAll();
+        co_await shard_added_.Wait();
+      }
+      const std::set<ShardId> shards = std::exchange(added_shards_, {});
+      CO_RETURN_IF_ERROR(
+          co_await SendTopics(Topic{.kind = TopicKind::kShardChannel},
+                              [&](const Topic& topic) { return shards.contains(topic.shard); }));
     }
-    SendChanges(changes, /*first_version=*/1);
+  }
+
+  // From `next` on. Each part has the topics of its moment, so changes can be sent in between.
+  Task<Status> SendTopics(Topic next, std::function<bool(const Topic&)> is_selected) {
+    while (true) {
+      std::vector<TopicChange> changes;
+      auto topic = local_.topics.lower_bound(next);
+      for (size_t size = 0; topic != local_.topics.end() && size < kMaxRequestBytes; ++topic) {
+        size += sizeof(TopicChange) + topic->name.size();
+        if (is_selected(*topic)) changes.push_back({*topic, /*is_added=*/true});
+      }
+      SendChanges(changes, /*first_version=*/1);
+      if (topic == local_.topics.end()) co_return {};
+      next = *topic;
+      co_await loop_.runtime.Yield();
+      CO_RETURN_IF_ERROR(co_await socket_->WaitForOutput(kMaxRequestBytes));
+    }
   }
 
   void SendRequest(const std::vector<TopicChange>& changes, uint64_t first_version) {
@@ -104,22 +167,47 @@ class MessageLink {
       }
       socket_.reset();
       requests_.clear();
+      listing_time_.reset();
+      listing_request_count_ = 0;
+      added_shards_.clear();
       progress_.NotifyAll();
+      backoff_start_time_ = loop_.runtime.Now();
       co_await loop_.runtime.Sleep(delay);
+      backoff_start_time_.reset();
+      if (IsNodeExpected()) listing_time_ = loop_.runtime.Now();
     }
+  }
+
+  // A retired node stays listed, and another one, even this one, may have taken its address. A
+  // second link to that node would deliver each message twice.
+  Task<Result<std::unique_ptr<Socket>>> ConnectToNode() {
+    CO_ASSIGN_OR_RETURN(auto socket, co_await ConnectForAdministration(loop_.runtime, endpoint_,
+                                                                       loop_.GetNodeCredentials()));
+    std::string request;
+    AppendRequest(request, {"INFO", "server"});
+    socket->Send(request);
+    ReplyParser parser;
+    CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await ReceiveReply(*socket, parser));
+    // Release 0.5 refuses INFO to the user `node`.
+    if (reply.type() == ReplyType::kError && reply.text().starts_with("NOPERM ")) co_return socket;
+    if (reply.type() != ReplyType::kBulkString) {
+      co_return MakeError(ErrorCode::kMalformed, "it replied {}", reply.ToString());
+    }
+    has_other_node_answered_ = !reply.text().contains(fmt::format("\npinkv_node:{}\r", node_name_));
+    if (has_other_node_answered_) {
+      co_return MakeError(ErrorCode::kUnavailable, "it is not node {}", node_name_);
+    }
+    co_return socket;
   }
 
   // Returns only with an error.
   Task<Status> Connect() {
     Runtime& runtime = loop_.runtime;
-    CO_ASSIGN_OR_RETURN(
-        socket_, co_await WithTimeout(
-                     runtime, kSilenceTimeout,
-                     ConnectForAdministration(runtime, endpoint_, loop_.GetNodeCredentials())));
-    requests_.clear();
-    SendTopics([](const Topic&) { return true; });
+    CO_ASSIGN_OR_RETURN(socket_, co_await WithTimeout(runtime, kSilenceTimeout, ConnectToNode()));
+    listing_time_ = runtime.Now();
     progress_.NotifyAll();
-    co_return co_await Race(runtime, ReceiveMessages(), SendHeartbeats());
+    co_return co_await Race(runtime, ReceiveMessages(),
+                            Race(runtime, SendListings(), SendHeartbeats()));
   }
 
   Task<Status> SendHeartbeats() {
@@ -145,7 +233,8 @@ class MessageLink {
         if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
       } else if (reply.type() == ReplyType::kSimpleString && !requests_.empty()) {
         has_reply_ = true;
-        if (requests_.front().first_version <= local_.version) progress_.NotifyAll();
+        if (FindPendingRequest()->first_version <= local_.version) progress_.NotifyAll();
+        if (listing_request_count_ > 0) --listing_request_count_;
         requests_.pop_front();
       } else {
         co_return MakeError(ErrorCode::kMalformed, "it replied {}", reply.ToString());
@@ -156,8 +245,18 @@ class MessageLink {
   NodeLoop& loop_;
   const LocalTopics& local_;
   Notifier& progress_;
+  const std::string node_name_;
   const Endpoint endpoint_;
+  Revision record_revision_ = 0;
+  bool is_node_down_ = false;
+  bool has_other_node_answered_ = false;
+  std::optional<MonotonicTime> backoff_start_time_;
   std::set<ShardId> shards_;
+  std::set<ShardId> added_shards_;  // Their channels are not being sent yet.
+  Notifier shard_added_;
+  // Since when existing topics have yet to be sent.
+  std::optional<MonotonicTime> listing_time_;
+  size_t listing_request_count_ = 0;  // The first of `requests_`, up to the last of a listing.
   std::unique_ptr<Socket> socket_;
   std::deque<Request> requests_;
   bool has_reply_ = false;  // On this connection.
@@ -177,7 +276,8 @@ void UpdateLinks(NodeLoop& loop, const LocalTopics& local, Notifier& progress,
   for (const auto& [name, node] : view.nodes) {
     if (name == loop.node.options.name || node.record.format_level < kVersion05FormatLevel)
       continue;
-    links.try_emplace(name, loop, local, progress, node.record.seed_endpoint);
+    links.try_emplace(name, loop, local, progress, node.record)
+        .first->second.ObserveRecord(node.record, node.revision);
   }
   for (const auto& [id, shard] : view.shards) {
     for (const Member& member : shard.record.members) {
@@ -190,6 +290,33 @@ Task<> ForwardViewChanges(NodeLoop& loop, Notifier& target) {
   while (true) {
     co_await loop.cluster.changed().Wait();
     target.NotifyAll();
+  }
+}
+
+// Other nodes' subscriptions ended with the previous process, and arrive only with their links.
+Task<> HoldMessagesAtStartup(NodeLoop& loop) {
+  while (!loop.cluster.view()->cluster) co_await loop.cluster.changed().Wait();
+  co_await loop.runtime.Sleep(kStartupHoldTime);
+  loop.node.counters.message_broker.ReleaseMessagesForNodes();
+}
+
+// Applies `changes` to `local`, and sends them. It leaves `local.version` to the caller.
+Task<> SendTopicChanges(Runtime& runtime, std::vector<TopicChange> changes, LocalTopics& local,
+                        MessageLinks& links) {
+  for (auto next = changes.begin(); next != changes.end();) {
+    std::vector<TopicChange> part;
+    for (size_t size = 0; next != changes.end() && size < kMaxRequestBytes; ++next) {
+      const auto& [topic, is_added] = part.emplace_back(std::move(*next));
+      is_added ? void(local.topics.insert(topic)) : void(local.topics.erase(topic));
+      size += sizeof(TopicChange) + topic.name.size();
+    }
+    const bool has_new_topic = std::ranges::any_of(part, &TopicChange::is_added);
+    for (auto& [name, link] : links) {
+      if (has_new_topic) link.PrepareForNewTopic();
+      link.SendChanges(part, local.version + 1);
+      if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
+    }
+    if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
   }
 }
 
@@ -206,12 +333,11 @@ Task<> RunMessageLinks(NodeLoop& loop) {
   std::shared_ptr<const ClusterView> linked_view;
   TaskScope scope(runtime);
   scope.Spawn(ForwardViewChanges(loop, *progress));
+  broker.HoldMessagesForNodes();
+  scope.Spawn(HoldMessagesAtStartup(loop));
   while (true) {
-    const auto [changes, version] = broker.TakeTopicChanges();
-    for (const auto& [topic, is_added] : changes) {
-      is_added ? void(local.topics.insert(topic)) : void(local.topics.erase(topic));
-    }
-    for (auto& [name, link] : links) link.SendChanges(changes, local.version + 1);
+    auto [changes, version] = broker.TakeTopicChanges();
+    co_await SendTopicChanges(runtime, std::move(changes), local, links);
     local.version = version;
     if (version > 0 && std::exchange(linked_view, loop.cluster.view()) != loop.cluster.view()) {
       UpdateLinks(loop, local, *progress, links);
@@ -219,13 +345,14 @@ Task<> RunMessageLinks(NodeLoop& loop) {
     uint64_t confirmed_version = version;
     MonotonicTime deadline = kNoDeadline;
     for (const auto& [name, link] : links) {
-      const MessageLink::Request* request = link.FindPendingRequest();
-      if (request == nullptr || runtime.Now() >= request->time + kConfirmationTimeout) continue;
+      const std::optional<MessageLink::Request> request = link.FindPendingRequest();
+      if (!request || runtime.Now() >= request->time + kConfirmationTimeout) continue;
       confirmed_version = std::min(confirmed_version, request->first_version - 1);
       deadline = std::min(deadline, request->time + kConfirmationTimeout);
     }
     broker.ConfirmTopics(confirmed_version);
-    co_await progress->Wait(deadline);
+    // The notification of a change during a yield above is lost.
+    if (broker.GetTopicVersion() == version) co_await progress->Wait(deadline);
   }
 }
 

@@ -59,7 +59,7 @@ bool AccessControl::EvaluateRules(const Command& command) const {
       return false;
     case User::kNode:
       return command.name == "pinkv" || command.name == "time" || command.name == "ping" ||
-             command.name == "nodesubscribe";
+             command.name == "nodesubscribe" || command.name == "info";
     case User::kReadOnly:
       return !CanWrite(command) && !RequiresAdministrator(command);
     case User::kApplication:

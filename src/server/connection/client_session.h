@@ -26,6 +26,7 @@
 #include "server/execution/request_executor.h"
 #include "server/pubsub/subscriber_hub.h"
 #include "server/scripting/script_engine.h"
+#include "storage/store/unapplied_ownership.h"
 
 namespace pinkv {
 
@@ -60,6 +61,7 @@ struct ClientPort {
   size_t connection_count = 0;
   size_t blocked_connection_count = 0;
   WaiterQueues waiter_queues;
+  UnappliedOwnership unapplied_ownership;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t dropped_connection_count = 0;
@@ -83,9 +85,10 @@ struct ClientPort {
   RequestListPool request_lists;
   RequestScheduler scheduler{context.runtime, FindStore(), request_group};
   RequestExecutor executor{context.runtime, router, context.copy, context.counters.write_memory};
-  SubscriberHub client_subscribers{context.runtime, context.counters.message_broker,
-                                   Party::kClient};
-  SubscriberHub node_subscribers{context.runtime, context.counters.message_broker, Party::kNode};
+  SubscriberHub client_subscribers{context.runtime, context.counters.message_broker, Party::kClient,
+                                   context.script_closing_scope};
+  SubscriberHub node_subscribers{context.runtime, context.counters.message_broker, Party::kNode,
+                                 context.script_closing_scope};
   PortObserver observer{*this};
 };
 
@@ -157,7 +160,7 @@ struct ClientSession final : ClientState, MonitoredBuffers {
   int64_t GetTrackingRedirect() const;
   bool HasUnfinishedRequest() const {
     // A wait for keys may never end, and has no effect until it does.
-    if (blocked != nullptr && blocked->request() != nullptr) return replies.reply_count() > 0;
+    if (blocked != nullptr) return blocked->request() == nullptr || replies.reply_count() > 0;
     return !socket.input().empty() || has_paused_input || multi || !replies.IsIdle();
   }
   // Whether the running request, or else the last one, may write.

@@ -1,5 +1,7 @@
 #include "server/connection/pubsub_commands.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 #include <limits>
@@ -33,9 +35,16 @@ class ClientSubscriber final : public ConnectedSubscriber {
   explicit ClientSubscriber(ClientSession& session)
       : ConnectedSubscriber(session.port.client_subscribers, session) {}
 
+  // Unless `reply` is null, messages become a part of it. As pushes they would follow all of it,
+  // and so the confirmations that their subscriptions have ended.
+  static void DivertMessages(ClientSession& session, ReplyWriter* reply) {
+    if (session.subscriber) static_cast<ClientSubscriber&>(*session.subscriber).reply_ = reply;
+  }
+
  private:
   void DeliverMessage(const Message& message, const std::string* pattern) override {
-    session_.AddPush([&](ReplyWriter& push) {
+    if (session_.replies.is_closed()) return;
+    const auto write_message = [&](ReplyWriter& push) {
       push.WritePushHeader(pattern != nullptr ? 4 : 3);
       if (pattern != nullptr) {
         push.WriteBulkString("pmessage");
@@ -45,8 +54,13 @@ class ClientSubscriber final : public ConnectedSubscriber {
       }
       push.WriteBulkString(message.channel);
       push.WriteBulkString(message.payload);
-    });
+    };
+    if (reply_ == nullptr) return session_.AddPush(write_message);
+    write_message(*reply_);
+    if (!reply_->CheckSize()) session_.replies.Close();
   }
+
+  ReplyWriter* reply_ = nullptr;
 };
 
 // The other end is in node/admin/message_links.cc.
@@ -84,14 +98,17 @@ void Unsubscribe(ClientSession& session, ReplyWriter& reply, const Topic& topic)
                     topic.name);
 }
 
-bool HasSlot(const ServedCopy* copy, SlotId slot) {
-  return copy != nullptr && copy->store.GetSlotAccess(slot) != SlotAccess::kNotOwned;
+bool HasSlot(ClientPort& port, SlotId slot) {
+  const Store* store = port.FindStore();
+  if (store == nullptr || store->GetSlotAccess(slot) == SlotAccess::kNotOwned) return false;
+  const SlotSet* committed_slots = port.unapplied_ownership.FindOwnedSlots(*store);
+  return committed_slots == nullptr || committed_slots->Contains(slot);
 }
 
 // Any copy of the slot's shard serves its channels. The message of an error is the reply.
 Task<Status> RequireSlot(ClientSession& session, SlotId slot) {
   const ServedCopy* copy = session.port.context.copy;
-  const bool is_local = HasSlot(copy, slot) && !copy->is_stopping;
+  const bool is_local = HasSlot(session.port, slot) && !copy->is_stopping;
   const std::optional<Refusal> refusal =
       is_local ? RepeatEarlierRefusal(session, slot, ServingRole::kReplica)
                : co_await session.port.executor.admission().WaitForRoute(session, slot,
@@ -106,8 +123,10 @@ Task<Status> HandleSubscribe(ServerRequest& request) {
   if (kKind == TopicKind::kShardChannel) {
     CO_RETURN_IF_ERROR(co_await RequireSlot(session, request.slot));
   }
-  if (!session.subscriber) session.subscriber = std::make_unique<ClientSubscriber>(session);
+  Runtime& runtime = request.context.runtime;
   for (const std::string_view name : request.arguments.subspan(1)) {
+    if (session.replies.is_closed()) break;
+    if (!session.subscriber) session.subscriber = std::make_unique<ClientSubscriber>(session);
     // The earlier names stay subscribed, so their confirmations precede the error.
     if (const Status status = session.subscriber->Subscribe(MakeTopic(session, kKind, name));
         !status) {
@@ -117,8 +136,17 @@ Task<Status> HandleSubscribe(ServerRequest& request) {
     session.is_resp2_subscriber = session.protocol == Protocol::kResp2;
     WriteConfirmation(session, request.reply, kKind, kSubscribeNames[std::to_underlying(kKind)],
                       name);
+    if (!runtime.IsTimeSliceOver()) continue;
+    co_await runtime.Yield();
+    // UnsubscribeFromDepartedSlots has ended the earlier ones.
+    if (kKind == TopicKind::kShardChannel && !HasSlot(session.port, request.slot)) {
+      if (const Status status = co_await RequireSlot(session, request.slot); !status) {
+        request.reply.WriteError(status.error().message);
+        break;
+      }
+    }
   }
-  if (!session.subscriber->HasTopics()) session.EndSubscriptions();
+  if (session.subscriber && !session.subscriber->HasTopics()) session.EndSubscriptions();
   co_await session.port.client_subscribers.WaitForPropagation();
   co_return {};
 }
@@ -126,8 +154,12 @@ Task<Status> HandleSubscribe(ServerRequest& request) {
 template <TopicKind kKind>
 Task<Status> HandleUnsubscribe(ServerRequest& request) {
   ClientSession& session = request.session;
+  Runtime& runtime = request.context.runtime;
+  ClientSubscriber::DivertMessages(session, &request.reply);
+  const absl::Cleanup restore_pushes = [&] { ClientSubscriber::DivertMessages(session, nullptr); };
   for (const std::string_view name : request.arguments.subspan(1)) {
     Unsubscribe(session, request.reply, MakeTopic(session, kKind, name));
+    if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
   }
   if (request.arguments.size() > 1) co_return {};
   if (CountSubscriptions(session, kKind) == 0) {
@@ -136,6 +168,7 @@ Task<Status> HandleUnsubscribe(ServerRequest& request) {
   }
   while (CountSubscriptions(session, kKind) > 0) {
     Unsubscribe(session, request.reply, Topic(*session.subscriber->GetTopics(kKind).begin()));
+    if (runtime.IsTimeSliceOver()) co_await runtime.Yield();
   }
   co_return {};
 }
@@ -163,11 +196,17 @@ Task<Status> HandlePublish(ServerRequest& request) {
         fmt::format("ERR the channel name exceeds the limit of {} bytes", kMaxChannelBytes));
   }
   if (transaction == nullptr) co_await PrepareToPublish(session);
+  // The callers check the time only after several commands, and patterns can make each one long.
+  Runtime& runtime = request.context.runtime;
+  if (!session.port.client_subscribers.table().GetTopics(TopicKind::kPattern).empty() &&
+      runtime.IsTimeSliceOver()) {
+    co_await runtime.Yield();
+  }
   if (kKind == MessageKind::kSharded && !IsWithinExec(request)) {
     CO_RETURN_IF_ERROR(co_await RequireSlot(session, request.slot));
   } else if (kKind == MessageKind::kSharded &&
              (transaction != nullptr ? transaction->slot() != ComputeSlot(channel)
-                                     : !HasSlot(request.context.copy, ComputeSlot(channel)))) {
+                                     : !HasSlot(session.port, ComputeSlot(channel)))) {
     co_return MakeUserError("ERR Script attempted to access a non local key in a cluster node");
   }
   Message message{kKind, {}, std::string(channel), std::string(request.arguments[2])};
@@ -220,6 +259,7 @@ Task<Status> HandleSubscriberCounts(ServerRequest& request) {
   for (const std::string_view name : request.arguments.subspan(2)) {
     const auto entry = channels.find(name);
     WriteMapEntry(request.reply, name, entry != channels.end() ? entry->second.size() : 0);
+    CO_RETURN_IF_ERROR(co_await PaceLoop(request));
   }
   co_return {};
 }
@@ -309,13 +349,19 @@ Task<ReplyCondition> ExecuteSubscriberRequest(ClientSession& session, const Requ
 Task<> UnsubscribeFromDepartedSlots(ClientPort& port) {
   const ServedCopy* copy = port.context.copy;
   const auto& channels = port.client_subscribers.table().GetTopics(kShardChannel);
-  for (uint64_t version = 0;; co_await port.router.changed().Wait()) {
-    const uint64_t new_version = copy->store.ownership_version();
+  for (std::pair<uint64_t, LogAddress> version;; co_await port.router.changed().Wait()) {
+    port.unapplied_ownership.FindOwnedSlots(copy->store);
+    const std::pair new_version(copy->store.ownership_version(),
+                                port.unapplied_ownership.change_address());
     if (std::exchange(version, new_version) == new_version) continue;
     std::vector<std::pair<uint64_t, std::string>> departed;
-    for (const auto& [channel, subscribers] : channels) {
-      if (HasSlot(copy, ComputeSlot(channel))) continue;
-      for (const auto& [shard, id] : subscribers) departed.emplace_back(id, channel);
+    const auto& subscribers = port.client_subscribers.subscribers();
+    for (const auto& [channel, subscriptions] : channels) {
+      if (HasSlot(port, ComputeSlot(channel))) continue;
+      for (const auto& [shard, id] : subscriptions) {
+        if (subscribers.contains(id))
+          departed.emplace_back(subscribers.at(id)->client_id(), channel);
+      }
     }
     for (const auto& [id, channel] : departed) {
       ClientSession& session = *port.sessions.at(id);

@@ -9,21 +9,30 @@ namespace {
 
 constexpr uint64_t kCongestedBytes = kMiB;
 constexpr uint64_t kMaxMailboxBytes = 32 * kMiB;
+constexpr uint64_t kMaxHeldBytes = 8 * kMiB;
+// A hub allows more for every message, so it gets each one for which its own search is expensive.
+constexpr uint64_t kMaxSearchStepCount = 2048;
+
+// The id of a mailbox tells its party, even after it is closed.
+uint64_t MakeMailboxId(uint64_t number, Party party) {
+  return 2 * number + std::to_underlying(party);
+}
+Party GetParty(uint64_t mailbox_id) { return static_cast<Party>(mailbox_id % 2); }
 
 bool MayMatchKeyEvents(const Topic& topic) {
   constexpr std::string_view kPrefix = "__key";
   if (topic.kind == TopicKind::kShardChannel) return false;
   if (topic.name.starts_with(kPrefix)) return true;
-  return topic.kind == TopicKind::kPattern &&
-         kPrefix.starts_with(topic.name.substr(0, topic.name.find_first_of("*?[\\")));
+  return topic.kind == TopicKind::kPattern && kPrefix.starts_with(GetLiteralPrefix(topic.name));
 }
 
 }  // namespace
 
 uint64_t MessageBroker::OpenMailbox(Party party, Wakeup wake) {
   const std::scoped_lock lock(mutex_);
-  mailboxes_.emplace(++mailbox_count_, Mailbox{party, std::move(wake)});
-  return mailbox_count_;
+  const uint64_t mailbox_id = MakeMailboxId(++mailbox_count_, party);
+  mailboxes_.emplace(mailbox_id, Mailbox{party, std::move(wake)});
+  return mailbox_id;
 }
 
 void MessageBroker::CloseMailbox(uint64_t mailbox_id) {
@@ -35,7 +44,8 @@ void MessageBroker::AddTopic(uint64_t mailbox_id, const Topic& topic) {
   const std::scoped_lock lock(mutex_);
   table_.AddSubscription(topic, mailbox_id);
   if (MayMatchKeyEvents(topic)) ++key_event_topic_count_;
-  if (mailboxes_.at(mailbox_id).party == Party::kClient && client_topics_[topic]++ == 0) {
+  ++mailboxes_.at(mailbox_id).topic_count;
+  if (GetParty(mailbox_id) == Party::kClient && client_topics_[topic]++ == 0) {
     RecordTopicChange(topic, /*is_added=*/true);
   }
 }
@@ -44,7 +54,10 @@ void MessageBroker::RemoveTopic(uint64_t mailbox_id, const Topic& topic) {
   const std::scoped_lock lock(mutex_);
   table_.RemoveSubscription(topic, mailbox_id);
   if (MayMatchKeyEvents(topic)) --key_event_topic_count_;
-  if (mailboxes_.at(mailbox_id).party == Party::kClient && --client_topics_.at(topic) == 0) {
+  if (const auto mailbox = mailboxes_.find(mailbox_id); mailbox != mailboxes_.end()) {
+    --mailbox->second.topic_count;
+  }
+  if (GetParty(mailbox_id) == Party::kClient && --client_topics_.at(topic) == 0) {
     client_topics_.erase(topic);
     RecordTopicChange(topic, /*is_added=*/false);
   }
@@ -60,18 +73,50 @@ MessageBroker::Delivery MessageBroker::TakeMessages(uint64_t mailbox_id) {
 void MessageBroker::Publish(Message message, Party origin) {
   const auto shared = std::make_shared<const Message>(std::move(message));
   const std::scoped_lock lock(mutex_);
-  table_.VisitMatches(*shared, [&](uint64_t mailbox_id, const std::string* /*pattern*/) {
-    Mailbox& mailbox = mailboxes_.at(mailbox_id);
-    auto& [messages, has_overflowed] = mailbox.delivery;
-    if (origin == Party::kNode && mailbox.party == Party::kNode) return;
-    if (!messages.empty() && messages.back() == shared) return;
-    has_overflowed |= mailbox.size_bytes > kMaxMailboxBytes;
-    if (has_overflowed) return;
-    if (messages.empty()) mailbox.wake();
-    messages.push_back(shared);
-    mailbox.size_bytes += shared->CountBytes();
-    queued_bytes_ += shared->CountBytes();
+  const bool reaches_nodes = origin == Party::kClient && !is_holding_;
+  table_.VisitCandidates(*shared, kMaxSearchStepCount, [&](const auto& subscription) {
+    const auto mailbox = mailboxes_.find(subscription.second);
+    if (mailbox == mailboxes_.end()) return;
+    if (reaches_nodes || mailbox->second.party == Party::kClient) {
+      AppendMessage(mailbox->second, shared);
+    }
   });
+  if (origin == Party::kNode || reaches_nodes) return;
+  held_messages_.push_back(shared);
+  held_bytes_ += shared->CountBytes();
+  if (held_bytes_ > kMaxHeldBytes) DeliverHeldMessages();
+}
+
+void MessageBroker::AppendMessage(Mailbox& mailbox, const std::shared_ptr<const Message>& message) {
+  auto& [messages, has_overflowed] = mailbox.delivery;
+  if (!messages.empty() && messages.back() == message) return;
+  has_overflowed |= mailbox.size_bytes > kMaxMailboxBytes;
+  if (has_overflowed) return;
+  if (messages.empty()) mailbox.wake();
+  messages.push_back(message);
+  mailbox.size_bytes += message->CountBytes();
+  queued_bytes_ += message->CountBytes();
+}
+
+void MessageBroker::HoldMessagesForNodes() {
+  const std::scoped_lock lock(mutex_);
+  is_holding_ = true;
+}
+
+void MessageBroker::ReleaseMessagesForNodes() {
+  const std::scoped_lock lock(mutex_);
+  DeliverHeldMessages();
+}
+
+void MessageBroker::DeliverHeldMessages() {
+  for (auto& [id, mailbox] : mailboxes_) {
+    if (mailbox.party != Party::kNode || mailbox.topic_count == 0) continue;
+    for (const auto& message : held_messages_) AppendMessage(mailbox, message);
+  }
+  held_messages_.clear();
+  held_messages_.shrink_to_fit();
+  held_bytes_ = 0;
+  is_holding_ = false;
 }
 
 bool MessageBroker::IsCongested() const { return queued_bytes_ > kCongestedBytes; }
