@@ -29,7 +29,8 @@ are per key and type, or a BZPOPMIN would hide a list from the BLPOP behind it. 
 nothing from each other by position, so each has its own watch.
 
 A new blocking request first waits until no earlier client of its keys is awake. Without that, a
-worker that pipelines a push and a pop takes the job of a client that has waited longer.
+worker that pipelines a push and a pop takes the job of a client that has waited longer. Each
+attempt [checks that again](bug-419-later-pop-overtakes-waiter.md) when it would commit.
 
 Redis serves waiters before the next command. Here a plain LPOP can still come first. Holding the
 key for the waiter would let one client's slow attempt delay every other command on that key.
@@ -41,6 +42,8 @@ key for the waiter would let one client's slow attempt delay every other command
 - **A client can leave during an attempt**, while that waits for a lock or the disk. The executor
   asks again in the step that commits. A half-closed connection counts as gone, because the server
   cannot tell the two apart before it has consumed the element.
+- **A close follows all input,** and over TLS is a part of it. So a waiter [keeps
+  reading](bug-408-close-behind-unread-input.md).
 - **A waiting request looked busy.** It held back pushes, made a tick's commit wait for it, kept a
   stopping node for 5 s, and would have counted its wait as the slot's CPU time, by which slots are
   balanced. It now closes its reply while it waits, and continues as if it had just arrived.

@@ -41,7 +41,7 @@ changes: to the protocol it is a replica whose apply lags. The work is not moved
 
 [The source was the replaced replica](move-sources.md) so that the other one hides its queues from commits. That holds the other way round too. With several shards the new choice also spreads the uploads over several machines, instead of loading the one that is leaving.
 
-It gains nothing while clients read from that replica or the primary spills cold reads to it, when the replaced copy is the primary, or in a repair. Then the copy applies as before.
+It gains nothing while clients read from that replica or the primary spills cold reads to it, when the replaced copy is the primary, or in a repair. Then the copy applies as before. A [blocked reader](bug-412-replaced-replica-ignores-waiter.md) and a [change of the shard's slots](bug-413-replaced-replica-keeps-subscription.md) end the deferral too.
 
 | Fault 15 s into a sync, 30,000 requests/s, one run each | Longest stall, before; now | The replaced replica |
 | --- | --- | --- |

@@ -29,9 +29,10 @@ struct WaitCondition {
 
 // Lasts across the attempts of one request outside MULTI and scripts.
 struct BlockingState {
-  bool MustRollBack() const { return (condition && !condition->keeps_writes) || is_abandoned(); }
+  bool MustRollBack() const { return (condition && !condition->keeps_writes) || is_cancelled(); }
 
-  absl::FunctionRef<bool()> is_abandoned;  // Whether the client has gone.
+  // Whether the client may have gone, or has to let an earlier one go first.
+  absl::FunctionRef<bool()> is_cancelled;
   bool has_waited = false;
   bool is_last_attempt = false;
   std::vector<std::string> retry_state{};

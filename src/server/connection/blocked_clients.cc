@@ -1,5 +1,7 @@
 #include "server/connection/blocked_clients.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "server/commands/blocking.h"
@@ -10,6 +12,8 @@ namespace {
 
 // A QueueEntry, and a queue that has no other one.
 constexpr size_t kBytesPerQueueEntry = 128;
+// Well below the idle time after which a replaced replica defers its log.
+constexpr Duration kApplyRequestInterval = 250ms;
 
 // Zero if the command takes nothing that another client waits for.
 uint32_t GetConsumedCategory(const Request& request) {
@@ -112,8 +116,15 @@ Status BlockedClient::WatchKeys() {
   return {};
 }
 
+Task<> BlockedClient::WaitForEarlierClients(Notifier& settled) {
+  awaited_queue_ = &settled;
+  co_await settled.Wait();
+  awaited_queue_ = nullptr;
+}
+
 void BlockedClient::Wake() {
   watch_.reset();
+  if (awaited_queue_ != nullptr) awaited_queue_->NotifyAll();
   woken_.NotifyAll();
 }
 
@@ -122,13 +133,15 @@ void BlockedClient::Unblock(UnblockMode mode) {
   Wake();
 }
 
-Notifier* WaiterQueues::FindActiveQueue(const Request& request) {
+Notifier* WaiterQueues::FindActiveQueue(const Request& request, const BlockedClient* client) {
   if (queues_.empty()) return nullptr;
-  for (const Key& key : request.keys.first(std::min(request.keys.size(), kMaxBlockingKeyCount))) {
+  const size_t key_count =
+      client != nullptr ? client->key_count_ : std::min(request.keys.size(), kMaxBlockingKeyCount);
+  for (const Key& key : request.keys.first(key_count)) {
     const auto position = queues_.find(BlockedClient::MakeQueueId(request, key));
-    if (position != queues_.end() && position->second.entries.front().client.IsAwake()) {
-      return &position->second.settled;
-    }
+    if (position == queues_.end()) continue;
+    const BlockedClient& first = position->second.entries.front().client;
+    if (&first != client && first.IsAwake()) return &position->second.settled;
   }
   return nullptr;
 }
@@ -139,23 +152,48 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
   ClientPort& port = session.port;
   Runtime& runtime = port.context.runtime;
   const MonotonicTime start_time = runtime.Now();
-  // Otherwise a new request would take the element for which an earlier client has been woken.
-  if (Notifier* settled = port.waiter_queues.FindActiveQueue(request)) {
-    runtime.ReachProbe("client.pop_followed_waiters");
-    if (IsServedLocally(port, request)) co_await settled->Wait();
-  }
+  if (!session.lookahead) session.lookahead = std::make_unique<InputLookahead>(session);
+  InputLookahead& lookahead = *session.lookahead;
+  lookahead.Start();
+  const absl::Cleanup stop_lookahead = [&] { lookahead.Stop(); };
 
-  const auto is_abandoned = [&] { return session.has_peer_closed || session.replies.is_closed(); };
-  BlockingState state{.is_abandoned = is_abandoned};
   std::optional<BlockedClient> blocked;
+  const auto is_abandoned = [&] { return session.has_peer_closed || session.replies.is_closed(); };
+  const auto may_miss_close = [&] {
+    return !lookahead.status() && request.command->HasFlag(CommandFlag::kWrite);
+  };
+  const auto find_active_queue = [&] {
+    return port.waiter_queues.FindActiveQueue(request, blocked ? &*blocked : nullptr);
+  };
+  // A write can wake an earlier client while the attempt waits for that write's lock.
+  const auto is_cancelled = [&] {
+    return is_abandoned() || may_miss_close() || find_active_queue() != nullptr;
+  };
+  BlockingState state{.is_cancelled = is_cancelled};
   std::optional<MonotonicTime> deadline;
   while (!is_abandoned()) {
+    if (may_miss_close())
+      co_return WriteFailure("ERR " + lookahead.status().error().message, reply);
+    if (blocked && blocked->unblock_mode() == kError)
+      co_return WriteFailure(kUnblockedError, reply);
+    // Otherwise the request would take the element for which an earlier client has been woken.
+    if (Notifier* settled = find_active_queue(); settled && IsServedLocally(port, request)) {
+      runtime.ReachProbe("client.pop_followed_waiters");
+      if (blocked) {
+        co_await blocked->WaitForEarlierClients(*settled);
+      } else {
+        co_await settled->Wait();
+      }
+    }
     const ReplyCondition result =
         co_await port.executor.Execute(session, request, reply, /*procedure=*/nullptr, &state);
     if (result.outcome != ReplyCondition::kResult) co_return result;
     // An attempt that was rolled back has no reply.
     if (!state.condition && reply.size() > 0) co_return result;
-    if (is_abandoned()) break;
+    if (!state.condition || is_abandoned() || may_miss_close()) {
+      reply.Truncate(0);
+      continue;
+    }
     WaitCondition condition = std::move(state.condition).value();
     state.retry_state = std::move(condition.retry_state);
     state.has_waited = true;
@@ -180,9 +218,11 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
       ResumeRequest(session, reply);
     }
     blocked->Wake();
-    if (blocked->unblock_mode() == kError) co_return WriteFailure(kUnblockedError, reply);
-    // A null reply needs a confirmed read, like any other.
+    // A null reply needs a confirmed read, like any other. On a replica that is a new read index.
     state.is_last_attempt = blocked->unblock_mode() == kTimeout || runtime.Now() >= *deadline;
+    if (state.is_last_attempt && session.routing.replica_read == ReplicaRead::kAtReadIndex) {
+      session.routing.replica_read = ReplicaRead::kBeforeReadIndex;
+    }
     reply.Truncate(0);
   }
   runtime.ReachProbe("client.blocked_request_abandoned");
@@ -198,6 +238,13 @@ Task<> RedirectBlockedClients(ClientPort& port) {
       const Request* request = session->blocked != nullptr ? session->blocked->request() : nullptr;
       if (request != nullptr && !IsServedLocally(port, *request)) session->blocked->Wake();
     }
+  }
+}
+
+Task<> RequestApplyForBlockedClients(ClientPort& port) {
+  while (true) {
+    co_await port.context.runtime.Sleep(kApplyRequestInterval);
+    if (port.blocked_connection_count > 0) port.FindStore()->RequestApply();
   }
 }
 

@@ -3,6 +3,7 @@
 // Invariants:
 //   - A client that waits has no transaction, lock or permit.
 //   - The first client of each queue is awake, or watches that queue's key.
+//   - No attempt commits while an earlier client of one of its keys is awake.
 //   - A client that leaves the front of a queue wakes the next one.
 #pragma once
 
@@ -45,6 +46,8 @@ class BlockedClient {
   Status WatchKeys();
   // Ends at Wake, or at a write to a watched key.
   [[nodiscard]] Waiter Wait(MonotonicTime deadline) { return woken_.Wait(deadline); }
+  // Ends at Wake, or when `settled`, a result of FindActiveQueue for this client, is notified.
+  Task<> WaitForEarlierClients(Notifier& settled);
   void Wake();
   void Unblock(UnblockMode mode);
 
@@ -71,6 +74,7 @@ class BlockedClient {
   MemoryReservation reservation_;
   std::deque<QueueEntry> entries_;  // One per key, or none if the command consumes nothing.
   Notifier woken_;
+  Notifier* awaited_queue_ = nullptr;  // Of WaitForEarlierClients.
   std::optional<KeyWatch> watch_;
 };
 
@@ -78,7 +82,8 @@ class BlockedClient {
 class WaiterQueues {
  public:
   // If earlier clients are being served from a key of `request`: what is notified after that.
-  Notifier* FindActiveQueue(const Request& request);
+  // `client` is null unless the request has joined the queues.
+  Notifier* FindActiveQueue(const Request& request, const BlockedClient* client);
 
  private:
   friend class BlockedClient;
@@ -99,5 +104,9 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
 
 // Wakes the clients whose slots the copy no longer serves. Never returns.
 Task<> RedirectBlockedClients(ClientPort& port);
+
+// Only an applied write wakes a client of a replica, which therefore must not defer its log while
+// one waits. Never returns.
+Task<> RequestApplyForBlockedClients(ClientPort& port);
 
 }  // namespace pinkv

@@ -73,10 +73,12 @@ Task<> ServeClients(ClientContext& context, Listener& listener,
     guards.Spawn(CloseRedirectedConnectionsBeforePromotion(port));
     guards.Spawn(RedirectStalledReplicaReads(port));
     guards.Spawn(RedirectBlockedClients(port));
+    guards.Spawn(RequestApplyForBlockedClients(port));
     guards.Spawn(ProbeDiskWhileReadsStall(port));
     guards.Spawn(UnsubscribeFromDepartedSlots(port));
     guards.Spawn(RemoveExpiredFields(port));
   }
+  if (context.node.security.client_tls) guards.Spawn(DetectTlsCloses(port));
   if (use_port) guards.Spawn(use_port(port));
   if (context.node.security.RequiresAuthentication()) guards.Spawn(CloseRevokedLogins(port));
   ConnectionAdmission admission(port);

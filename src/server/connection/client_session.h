@@ -13,6 +13,7 @@
 #include "server/connection/access_control.h"
 #include "server/connection/blocked_clients.h"
 #include "server/connection/exec_effects.h"
+#include "server/connection/input_lookahead.h"
 #include "server/connection/load_shedder.h"
 #include "server/connection/port_observer.h"
 #include "server/connection/reply_queue.h"
@@ -207,6 +208,7 @@ struct ClientSession final : ClientState, MonitoredBuffers {
   SlotId watched_slot;                          // Of the last WATCH.
   std::unique_ptr<Subscriber> subscriber;       // Null without subscriptions.
   std::unique_ptr<Subscriber> node_subscriber;  // Set if the client is another node.
+  std::unique_ptr<InputLookahead> lookahead;    // Null until the first blocking command.
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;

@@ -60,6 +60,7 @@ Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments argument
     co_return MakeUserError(
         fmt::format("ERR {} cannot be used with replica instances.", request.arguments[0]));
   }
+  ClientSession& session = request.session;
   for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
     int64_t count = std::ranges::count_if(ListReplicas(context), [&](const auto& replica) {
       return replica.durable_address >= address;
@@ -74,8 +75,11 @@ Task<Result<int64_t>> WaitForReplicas(ServerRequest& request, Arguments argument
         !IsReportedAsPrimary(context)) {
       co_return count;
     }
+    // Pushes would queue behind an open reply. CancelAbandonedRequests times only an open one.
+    if (!session.has_peer_closed) session.replies.DiscardRunningReply();
     context.copy->replicator.FlushFeeds();
     co_await context.runtime.SleepUntil(std::min(deadline, context.runtime.Now() + delay));
+    session.replies.ReopenWriter(request.reply);
   }
 }
 

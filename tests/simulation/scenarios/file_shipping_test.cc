@@ -219,6 +219,36 @@ TEST(ApplyDeferralScenario, CopyThatIsReadNeverDefers) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(ApplyDeferralScenario, BlockedReaderPreventsTheDeferral) {
+  ReplacementScenario scenario("blocked reader during a replacement");
+  const std::string key = scenario.MakeKey("events");
+  const CopyId copy = scenario.replaced.FindCopy(kShard)->id;
+  SpawnedTask read(scenario.client_machine(),
+                   SendCommand(scenario.client_machine(),
+                               scenario.GetShard(kShard).FindMember(copy)->GetClientEndpoint(),
+                               {"XREAD", "BLOCK", "0", "STREAMS", key, "$"}));
+  scenario.RunFor(kDownloadTime / 2);
+  ASSERT_EQ(scenario.GetProbeCount("sync.installed"), 0);
+  ASSERT_FALSE(read.is_finished());
+  scenario.CallPrimary({"XADD", key, "1-0", "field", "value"});
+  scenario.RunFor(100ms);
+  ASSERT_TRUE(read.is_finished());
+  EXPECT_THAT(read.TakeResult().value(), testing::HasSubstr("1-0"));
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(ApplyDeferralScenario, LoggedOwnershipEndsTheDeferral) {
+  ReplacementScenario scenario("ownership change during a replacement");
+  scenario.DeferMarker();
+  Store& primary_store = scenario.GetStore(scenario.primary);
+  const LogAddress address =
+      primary_store.AppendShardChange({.owned_slots = primary_store.owned_slots()});
+  scenario.RunFor(1s);
+  ASSERT_EQ(scenario.GetProbeCount("sync.installed"), 0);
+  EXPECT_GE(scenario.GetStore(scenario.replaced).applied().address, address);
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(ApplyDeferralScenario, LargeBacklogIsHealthyAndRedirectsReadsAtOnce) {
   ReplacementScenario scenario("large backlog", 96 * kMiB);
   scenario.DeferMarker();

@@ -29,6 +29,24 @@ class BlockedClientsTest : public ClientTest {
 
   uint64_t GetNewestId() { return GetNewestSession(primary_).id; }
 
+  // Requests on `name` wait until the result is destroyed.
+  std::unique_ptr<Transaction> LockKey(std::string_view name) {
+    Store& store = *port_->FindStore();
+    const Key& key = locked_keys_.emplace_back(PrepareKey(store, ComputeSlot(name), name));
+    auto holder = std::make_unique<Transaction>(store, ComputeSlot(name), std::span(&key, 1));
+    EXPECT_TRUE(simulation_.RunTask(*node_machines_[primary_.host], holder->Begin()));
+    return holder;
+  }
+
+  static void SendWrites(TestClient& client, size_t byte_count) {
+    for (size_t size = 0; size < byte_count; size += kValueBytes) {
+      client.Send("SET c " + std::string(kValueBytes, 'x'));
+    }
+  }
+
+  static constexpr size_t kValueBytes = 64 * kKiB;
+
+  std::deque<Key> locked_keys_;
   Endpoint primary_;
   std::optional<TestClient> writer_;
   ClientPort* port_ = nullptr;
@@ -54,6 +72,30 @@ TEST_F(BlockedClientsTest, NewRequestDoesNotOvertakeAWokenClient) {
               ElementsAre("3", "[b z 3]"));
   EXPECT_EQ(first.Receive(), "[b x 1]");
   EXPECT_EQ(second.Receive(), "[b y 2]");
+}
+
+TEST_F(BlockedClientsTest, RequestThatQueuedForTheLockDoesNotOvertakeAWokenClient) {
+  TestClient earlier = StartBlocked("BLPOP b 3");
+  TestClient later = Connect(primary_);
+  auto holder = LockKey("b");
+  writer_->Send("RPUSH b job");
+  simulation_.RunFor(20ms);
+  later.Send("BLPOP b 1");
+  simulation_.RunFor(20ms);
+  holder.reset();
+  EXPECT_EQ(earlier.Receive(), "[b job]");
+  EXPECT_EQ(later.Receive(), "nil");
+}
+
+TEST_F(BlockedClientsTest, LastAttemptDoesNotOvertakeAWokenClient) {
+  TestClient earlier = StartBlocked("BLPOP b 3");
+  TestClient later = StartBlocked("BLPOP b 0.1");
+  auto holder = LockKey("b");
+  writer_->Send("RPUSH b job");
+  simulation_.RunFor(150ms);
+  holder.reset();
+  EXPECT_EQ(earlier.Receive(), "[b job]");
+  EXPECT_EQ(later.Receive(), "nil");
 }
 
 TEST_F(BlockedClientsTest, PopSharesTheCommitOfTheWriteThatWokeIt) {
@@ -132,6 +174,55 @@ TEST_F(BlockedClientsTest, ClientThatHasGoneConsumesNothing) {
       ElementsAre("1", "2"));
   EXPECT_EQ(remaining.Receive(), "[b x 1]");
   EXPECT_EQ(writer_->Call("ZRANGE b 0 -1"), "[y]");
+}
+
+TEST_F(BlockedClientsTest, ClientThatClosesBehindMuchInputConsumesNothing) {
+  std::optional<TestClient> client = StartBlocked("BLPOP b 0");
+  SendWrites(*client, 8 * kMiB);
+  simulation_.RunFor(1s);
+  // A real client's kernel would keep the rest, and its FIN behind it.
+  ASSERT_EQ(client->socket().queued_output_bytes(), 0);
+  client.reset();
+  simulation_.RunFor(20ms);
+  ASSERT_EQ(writer_->Call("RPUSH b job"), "1");
+  EXPECT_EQ(writer_->Call("LRANGE b 0 -1"), "[job]");
+}
+
+TEST_F(BlockedClientsTest, InputBehindAWaiterIsChargedUntilItRuns) {
+  const MemoryQuota& quota = port_->context.counters.client_memory;
+  TestClient client = StartBlocked("BLPOP b 0");
+  SendWrites(client, 2 * kMiB);
+  simulation_.RunFor(1s);
+  EXPECT_GE(quota.used_bytes(), 2 * kMiB);
+  ASSERT_EQ(writer_->Call("RPUSH b job"), "1");
+  EXPECT_EQ(client.Receive(), "[b job]");
+  EXPECT_THAT(ReceiveReplies(client, 2 * kMiB / kValueBytes), testing::Each("OK"));
+  simulation_.RunFor(100ms);
+  EXPECT_LT(quota.used_bytes(), kValueBytes);
+}
+
+TEST_F(BlockedClientsTest, TooMuchInputEndsOnlyTheWaitOfAWrite) {
+  for (const auto& [command, reply] :
+       {std::pair{"BLPOP b 5", "ERR the input behind a blocking command exceeds the limit"},
+        {"XREAD BLOCK 5000 STREAMS b $", "nil"}}) {
+    TestClient client = StartBlocked(command);
+    for (size_t size = 0; size < 2 * kMaxLookaheadBytes; size += kValueBytes) {
+      client.Send("CLIENT GETNAME " + std::string(kValueBytes, 'x'));
+    }
+    EXPECT_THAT(client.Receive(), StartsWith(reply));
+    EXPECT_THAT(client.Receive(), StartsWith("ERR wrong number of arguments"));
+  }
+}
+
+TEST_F(BlockedClientsTest, TimeoutOnALaggingReplicaMissesNoAcknowledgedEntry) {
+  TestClient reader = Connect(GetReplica());
+  ASSERT_EQ(reader.Call("READONLY"), "OK");
+  Store& store = *GetNewestSession(GetReplica()).port.FindStore();
+  reader.Send("XREAD BLOCK 60 STREAMS b $");
+  simulation_.RunFor(20ms);
+  store.DeferApply();
+  ASSERT_EQ(writer_->Call("XADD b 1-0 field value"), "1-0");
+  EXPECT_EQ(reader.Receive(), "[[b [[1-0 [field value]]]]]");
 }
 
 TEST_F(BlockedClientsTest, ClientThatLeavesDuringItsAttemptConsumesNothing) {
@@ -216,6 +307,20 @@ TEST_F(BlockedClientsTest, MigrationRedirectsOnlyTheWaitersOfItsSlots) {
   EXPECT_EQ(moved.Receive(), "MOVED 3300 " + GetPrimary(1).ToString());
   ASSERT_EQ(writer_->Call("ZADD c 1 x"), "1");
   EXPECT_EQ(staying.Receive(), "[c x 1]");
+}
+
+TEST_F(BlockedClientsTest, ReplicaWithABacklogServesNoChannelOfADepartedSlot) {
+  TestClient subscriber = Connect(GetReplica());
+  ASSERT_EQ(subscriber.Call("SSUBSCRIBE b"), "[ssubscribe b 1]");
+  Store& store = *GetNewestSession(GetReplica()).port.FindStore();
+  store.DeferApply();
+  Connect({"n1", 7000}).Call("PINKV MIGRATE 3300 1");
+  simulation_.RunFor(5s);
+  ASSERT_THAT(writer_->Call("GET b"), StartsWith("MOVED"));
+  ASSERT_EQ(store.GetSlotAccess(ComputeSlot("b")), SlotAccess::kOwned);
+  EXPECT_EQ(subscriber.Receive(), "[sunsubscribe b 0]");
+  EXPECT_THAT(subscriber.CallPipeline({"SSUBSCRIBE b", "SPUBLISH b text"}),
+              testing::Each(StartsWith("MOVED")));
 }
 
 TEST_F(BlockedClientsTest, DeposedPrimaryNeitherPopsNorConfirmsATimeout) {

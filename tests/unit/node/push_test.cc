@@ -46,10 +46,34 @@ TEST_F(PushTest, PushFollowsHeldRepliesAndPrecedesLaterOnes) {
 }
 
 TEST_F(PushTest, PushFollowsTheReplyOfTheRunningRequest) {
-  client_->socket().Send("WAIT 3 100\r\nPING\r\n");
+  Store& store = *GetNewestSession(primary_).port.FindStore();
+  const Key key = PrepareKey(store, ComputeSlot("b"), "b");
+  std::optional<Transaction> lock_holder(std::in_place, store, ComputeSlot("b"),
+                                         std::span(&key, 1));
+  ASSERT_TRUE(simulation_.RunTask(*node_machines_[primary_.host], lock_holder->Begin()));
+  client_->socket().Send("APPEND b x\r\nPING\r\n");
   simulation_.RunFor(50ms);
+  ASSERT_TRUE(replies_->GetRunningRequestNumber());
   AddPush("push");
-  EXPECT_THAT(ReceiveReplies(*client_, 3), ElementsAre("2", "push", "PONG"));
+  simulation_.RunFor(50ms);
+  lock_holder.reset();
+  EXPECT_THAT(ReceiveReplies(*client_, 3), ElementsAre("4", "push", "PONG"));
+}
+
+TEST_F(PushTest, WaitForReplicasHoldsNoInvalidationAndDelaysADrain) {
+  const ClientSession& session = GetNewestSession(primary_);
+  client_->CallPipeline({"HELLO 3", "CLIENT TRACKING ON"});
+  TestClient writer = Connect(primary_);
+  for (const auto& [command, reply] :
+       {std::pair{"WAIT 3 900", "2"}, {"WAITAOF 0 3 900", "[1 2]"}}) {
+    client_->Call("GET b");
+    client_->Send(command);
+    simulation_.RunFor(100ms);
+    ASSERT_EQ(writer.Call("SET b new"), "OK");
+    EXPECT_EQ(client_->Receive(), "[invalidate [b]]");
+    EXPECT_TRUE(session.HasUnfinishedRequest());
+    EXPECT_EQ(client_->Receive(), reply);
+  }
 }
 
 TEST_F(PushTest, PushKeepsItsPositionBetweenRefusedReads) {
