@@ -13,6 +13,7 @@
 #include "server/connection/access_control.h"
 #include "server/connection/blocked_clients.h"
 #include "server/connection/exec_effects.h"
+#include "server/connection/input_lookahead.h"
 #include "server/connection/load_shedder.h"
 #include "server/connection/port_observer.h"
 #include "server/connection/reply_queue.h"
@@ -26,6 +27,7 @@
 #include "server/execution/request_executor.h"
 #include "server/pubsub/subscriber_hub.h"
 #include "server/scripting/script_engine.h"
+#include "storage/store/unapplied_ownership.h"
 
 namespace pinkv {
 
@@ -60,6 +62,7 @@ struct ClientPort {
   size_t connection_count = 0;
   size_t blocked_connection_count = 0;
   WaiterQueues waiter_queues;
+  UnappliedOwnership unapplied_ownership;
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t dropped_connection_count = 0;
@@ -83,9 +86,10 @@ struct ClientPort {
   RequestListPool request_lists;
   RequestScheduler scheduler{context.runtime, FindStore(), request_group};
   RequestExecutor executor{context.runtime, router, context.copy, context.counters.write_memory};
-  SubscriberHub client_subscribers{context.runtime, context.counters.message_broker,
-                                   Party::kClient};
-  SubscriberHub node_subscribers{context.runtime, context.counters.message_broker, Party::kNode};
+  SubscriberHub client_subscribers{context.runtime, context.counters.message_broker, Party::kClient,
+                                   context.script_closing_scope};
+  SubscriberHub node_subscribers{context.runtime, context.counters.message_broker, Party::kNode,
+                                 context.script_closing_scope};
   PortObserver observer{*this};
 };
 
@@ -157,7 +161,7 @@ struct ClientSession final : ClientState, MonitoredBuffers {
   int64_t GetTrackingRedirect() const;
   bool HasUnfinishedRequest() const {
     // A wait for keys may never end, and has no effect until it does.
-    if (blocked != nullptr && blocked->request() != nullptr) return replies.reply_count() > 0;
+    if (blocked != nullptr) return blocked->request() == nullptr || replies.reply_count() > 0;
     return !socket.input().empty() || has_paused_input || multi || !replies.IsIdle();
   }
   // Whether the running request, or else the last one, may write.
@@ -204,6 +208,7 @@ struct ClientSession final : ClientState, MonitoredBuffers {
   SlotId watched_slot;                          // Of the last WATCH.
   std::unique_ptr<Subscriber> subscriber;       // Null without subscriptions.
   std::unique_ptr<Subscriber> node_subscriber;  // Set if the client is another node.
+  std::unique_ptr<InputLookahead> lookahead;    // Null until the first blocking command.
   uint64_t id;
   MonotonicTime connect_time = last_input_time;
   std::string name;
