@@ -10,6 +10,34 @@ constexpr uint16_t kPortsPerRecord = 100;
 
 }  // namespace
 
+std::set<PortReservation> ListMemberPorts(const ClusterView& view, std::string_view address) {
+  std::set<PortReservation> ports;
+  for (const auto& [id, shard] : view.shards) {
+    for (const Member& member : shard.record.members) {
+      if (member.host != address || member.client_port == 0) continue;
+      const auto node = view.nodes.find(member.node);
+      if (node == view.nodes.end()) continue;
+      ports.insert({member.client_port, id, node->second.record.seed_endpoint.port});
+    }
+  }
+  return ports;
+}
+
+std::vector<PortRecord> PortReservations::BuildMemberRecords(const ClusterView& view) {
+  std::set<std::string> addresses;
+  for (const auto& [id, shard] : view.shards) {
+    for (const Member& member : shard.record.members) addresses.insert(member.host);
+  }
+  std::vector<PortRecord> records;
+  for (const std::string& address : addresses) {
+    PortReservations reservations;
+    reservations.address_ = address;
+    for (const PortReservation& port : ListMemberPorts(view, address)) reservations.Add(port);
+    for (auto& [name, entry] : reservations.records_) records.push_back(std::move(entry.record));
+  }
+  return records;
+}
+
 Task<Result<PortReservations>> PortReservations::Fetch(MetadataStore& metadata,
                                                        std::string address) {
   CO_ASSIGN_OR_RETURN(const MetadataSnapshot snapshot,

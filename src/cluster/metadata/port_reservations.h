@@ -4,13 +4,21 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "cluster/metadata/cluster_view.h"
 #include "cluster/metadata/record_access.h"
 
 namespace pinkv {
 
+// The ports of the members at `address`, whether or not they are reserved.
+std::set<PortReservation> ListMemberPorts(const ClusterView& view, std::string_view address);
+
 class PortReservations {
  public:
+  // The records that reserve the ports of all members of `view`, for an empty etcd.
+  static std::vector<PortRecord> BuildMemberRecords(const ClusterView& view);
+
   // Linearizable.
   static Task<Result<PortReservations>> Fetch(MetadataStore& metadata, std::string address);
 

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/metadata/port_reservations.h"
 #include "cluster/placement/export_selection.h"
 #include "cluster/placement/node_selection.h"
 #include "cluster/placement/recovery.h"
@@ -435,6 +436,7 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
     record.stop_id = 0;  // No copy is trusted in a rebuilt epoch.
     add_record(record);
   }
+  std::ranges::for_each(PortReservations::BuildMemberRecords(view), add_record);
   const std::map<ShardId, RoutingRecord> routes = RebuildRoutes(view);
   ClusterRecord cluster = RebuildClusterRecord(records, recovery_id, missing_nodes);
   // A primary of version 0.4 would serve lost slots as empty.

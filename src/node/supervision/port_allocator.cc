@@ -3,17 +3,40 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <iterator>
 #include <limits>
 #include <utility>
 
+#include "base/logging.h"
+#include "base/serialization.h"
 #include "cluster/metadata/failure_domains.h"
 #include "cluster/metadata/port_reservations.h"
 #include "node/supervision/listen_retry.h"
+#include "runtime/async/state_file.h"
 
 namespace pinkv {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr uint32_t kSavedPortsFormatVersion = 1;
+
+struct SavedPorts {
+  std::string address;
+  std::vector<PortReservation> reservations;
+};
+
+StateFile OpenSavedPorts(NodeLoop& loop) {
+  return {loop.runtime, loop.node.options.data_directory, "ports", kSavedPortsFormatVersion};
+}
+
+// Empty if the file is missing, unreadable, or from another address.
+Task<std::vector<PortReservation>> ReadSavedPorts(NodeLoop& loop) {
+  StateFile file = OpenSavedPorts(loop);
+  const std::string bytes = (co_await file.Read()).value_or(std::nullopt).value_or("");
+  Result<SavedPorts> saved = Decode<SavedPorts>(bytes);
+  if (!saved || saved->address != loop.node.options.advertised_host) co_return {};
+  co_return std::move(saved->reservations);
+}
 
 // The ports without which the nodes at `address` cannot start. They are free while one is stopped.
 std::set<uint32_t> ListFixedPorts(const ClusterView& view, std::string_view address) {
@@ -22,21 +45,6 @@ std::set<uint32_t> ListFixedPorts(const ClusterView& view, std::string_view addr
     const Endpoint& seed = node.record.seed_endpoint;
     if (seed.host == address)
       ports.insert({seed.port, uint32_t{seed.port} + kMonitoringPortOffset});
-  }
-  return ports;
-}
-
-// Members that version 0.4 has created, whose node is not upgraded yet or has lost its disk since,
-// have no reservation.
-std::set<PortReservation> ListMemberPorts(const ClusterView& view, std::string_view address) {
-  std::set<PortReservation> ports;
-  for (const auto& [id, shard] : view.shards) {
-    for (const Member& member : shard.record.members) {
-      if (member.host != address || member.client_port == 0) continue;
-      const auto node = view.nodes.find(member.node);
-      if (node == view.nodes.end()) continue;
-      ports.insert({member.client_port, id, node->second.record.seed_endpoint.port});
-    }
   }
   return ports;
 }
@@ -59,7 +67,7 @@ PortAllocator::PortAllocator(NodeLoop& loop, const std::map<ShardId, CopyIdentit
     if (copy.client_port != 0)
       stored_ports_.insert({copy.client_port, shard, loop.node.options.port});
   }
-  if (!stored_ports_.empty()) scope_.Spawn(ReserveStoredPorts());
+  scope_.Spawn(ReserveStoredPorts());
 }
 
 Task<> PortAllocator::ReserveStoredPorts() {
@@ -88,6 +96,7 @@ Task<Result<uint16_t>> PortAllocator::AllocatePorts(ShardId shard, uint16_t pref
 Task<Status> PortAllocator::UpdateReservations() {
   const NodeOptions& options = loop_.node.options;
   MetadataStore& metadata = *loop_.metadata;
+  if (!saved_ports_) saved_ports_ = co_await ReadSavedPorts(loop_);
   std::set<PortReservation> taken_ports;
   for (const std::string& alias : ListAliases()) {
     CO_ASSIGN_OR_RETURN(const auto others, co_await PortReservations::Fetch(metadata, alias));
@@ -96,6 +105,9 @@ Task<Status> PortAllocator::UpdateReservations() {
   CO_ASSIGN_OR_RETURN(auto reservations,
                       co_await PortReservations::Fetch(metadata, options.advertised_host));
   for (const PortReservation& port : stored_ports_) reservations.Add(port);
+  for (const PortReservation& port : *saved_ports_) reservations.Add(port);
+  // Members that version 0.4 has created, whose node is not upgraded yet or has lost its disk
+  // since, have no reservation.
   for (const PortReservation& port :
        ListMemberPorts(*loop_.cluster.view(), options.advertised_host)) {
     if (port.seed_port == options.port) reservations.Add(port);
@@ -114,10 +126,25 @@ Task<Status> PortAllocator::UpdateReservations() {
     if (port) reservations.Add({*port, shard, options.port});
   }
   CO_RETURN_IF_ERROR(co_await reservations.Store(metadata));
+  co_await SaveOwnPorts(reservations.entries());
   for (auto& [shard, request] : requests_) {
     if (results.contains(shard)) request.result = results.at(shard);
   }
   co_return {};
+}
+
+// The file is needed only if etcd loses its data, so no copy fails with it.
+Task<> PortAllocator::SaveOwnPorts(const std::set<PortReservation>& reservations) {
+  const NodeOptions& options = loop_.node.options;
+  SavedPorts saved{.address = options.advertised_host};
+  std::ranges::copy_if(reservations, std::back_inserter(saved.reservations),
+                       [&](const PortReservation& port) { return port.seed_port == options.port; });
+  if (saved.reservations == saved_ports_) co_return;
+  StateFile file = OpenSavedPorts(loop_);
+  if (const Status status = co_await file.Write(Encode(saved)); !status) {
+    co_return LogWarning("cannot save the node's port reservations: {}", status.error());
+  }
+  saved_ports_ = std::move(saved.reservations);
 }
 
 // Nodes of one host with the same seed port cannot be listening on each other's addresses.

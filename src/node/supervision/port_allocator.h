@@ -14,6 +14,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "node/loops/node_loop.h"
 #include "node/supervision/data_directory.h"
@@ -45,11 +46,14 @@ class PortAllocator {
   Task<> ReserveStoredPorts();
   // Stores the missing reservations, and answers the requests. Requires `update_permit_`.
   Task<Status> UpdateReservations();
+  Task<> SaveOwnPorts(const std::set<PortReservation>& reservations);
   // The other addresses under which a client may reach this node's ports.
   std::set<std::string> ListAliases() const;
 
   NodeLoop& loop_;
   std::set<PortReservation> stored_ports_;
+  // The content of the file `ports`, once it is read. It includes the ports of former copies.
+  std::optional<std::vector<PortReservation>> saved_ports_;
   std::map<ShardId, Request> requests_;
   Semaphore update_permit_;
   TaskScope scope_;

@@ -2,6 +2,7 @@
 // unredirected.
 #include <gmock/gmock.h>
 
+#include "cluster/placement/metadata_rebuild.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
@@ -30,12 +31,13 @@ class PortReuseScenario : public Scenario {
     }
   }
 
-  // Considers every shard record that etcd has held.
-  void ExpectOneShardPerAddress() {
+  // Considers every shard record that etcd has held, except those of `ignored_shard`.
+  void ExpectOneShardPerAddress(std::optional<ShardId> ignored_shard = {}) {
     std::map<std::string, ShardId> shards_by_address;
     for (const MetadataEntry& entry : metadata().history()) {
       if (!entry.key.starts_with(kKeyPrefix<ShardRecord>) || !entry.value) continue;
       const auto shard = DecodeRecord<ShardRecord>(entry.key, *entry.value);
+      if (shard->id == ignored_shard) continue;
       for (const Member& member : shard->members) {
         const std::string address = member.GetClientEndpoint().ToString();
         ASSERT_EQ(shards_by_address.try_emplace(address, shard->id).first->second, shard->id)
@@ -53,6 +55,44 @@ TEST(PortReuseTest, CopiesKeepTheirPortsOnAnEmptyDisk) {
     scenario.WaitUntilSettled();
   }
   scenario.ExpectOneShardPerAddress();
+}
+
+TEST(PortReuseTest, NodesRestoreTheReservationsThatEtcdHasLost) {
+  PortReuseScenario scenario("lost reservations");
+  for (const auto& entry : scenario.metadata().List(std::string(kKeyPrefix<PortRecord>)).entries) {
+    ASSERT_TRUE(scenario.metadata().Commit({.writes = {{entry.key, std::nullopt}}}));
+  }
+  scenario.RestartNodes();
+  scenario.RunOperation({"add-shard"});
+  scenario.ExpectOneShardPerAddress();
+}
+
+TEST(PortReuseTest, RebuiltRecordsKeepThePortsOfAMissingNode) {
+  PortReuseScenario scenario("recover-etcd without a node");
+  auto records = scenario.metadata().List(std::string(kMetadataPrefix)).entries;
+  std::vector<NodeExport> exports = {{"n1", {}, records}, {"n2", {}, records}};
+  for (const auto& [id, shard] : scenario.GetView().shards) {
+    for (const Member& member : shard.record.members) {
+      const auto node = std::ranges::find(exports, member.node, &NodeExport::name);
+      if (node == exports.end()) continue;
+      node->copies.push_back({id, member.copy, member.client_port, member.peer_port});
+    }
+  }
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.machine().SetTurnObserver([] {});
+    node.Crash();
+  }
+  scenario.GetNode("n0").disk().Wipe();
+  for (const MetadataEntry& record : records) {
+    ASSERT_TRUE(scenario.metadata().Commit({.writes = {{record.key, std::nullopt}}}));
+  }
+  const auto writes = RebuildMetadata(exports, std::vector<std::string>{"n0"}).value();
+  for (const auto& write : writes) ASSERT_TRUE(scenario.metadata().Commit({.writes = {write}}));
+  for (SimulatedNode& node : scenario.nodes()) node.Start();
+  scenario.RunFor(5s);
+  scenario.WaitUntilSettled();
+  // Only the lost disk and the lost etcd knew the port of the removed shard.
+  scenario.ExpectOneShardPerAddress(/*ignored_shard=*/ShardId{0});
 }
 
 TEST(PortReuseTest, NewCopyAvoidsThePortOfOneThatHasLeft) {
@@ -92,6 +132,11 @@ TEST(PortReuseTest, RestartedNodeReservesThePortsOfItsCopies) {
   }
   ASSERT_EQ(deletion.writes.size(), 3);
   ASSERT_TRUE(scenario.simulation().RunTask(scenario.client_machine(), client->Commit(deletion)));
+  // As after an upgrade from version 0.4.
+  for (const SimulatedNode& node : scenario.nodes()) {
+    const auto directory = node.disk().FindInode(node.options().data_directory);
+    directory->Relink("ports", "", FindEntry(directory->entries(), "ports"));
+  }
   scenario.RestartNodes();
   scenario.RunOperation({"remove-shard", "1"});
   scenario.RestartNodes();

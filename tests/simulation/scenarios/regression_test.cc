@@ -48,7 +48,8 @@ TEST(RegressionScenario, RemovalOfACopyResumesAfterAFailedDirectorySync) {
   scenario.RunFor(2s);
   EXPECT_THAT(old_node.disk().ListFiles(),
               testing::ElementsAre(testing::Key(old_node.options().data_directory + "/identity"),
-                                   testing::Key(old_node.options().data_directory + "/metadata")));
+                                   testing::Key(old_node.options().data_directory + "/metadata"),
+                                   testing::Key(old_node.options().data_directory + "/ports")));
 }
 
 TEST(RegressionScenario, SegmentWithOnlyTombstonesGoesWithItsSlot) {

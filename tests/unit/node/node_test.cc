@@ -218,8 +218,10 @@ TEST_F(NodeTest, ReplacesADeadNodeWhichDeletesItsCopyOnReturn) {
   SimulatedDisk& disk = machines_["n1"]->disk();
   ASSERT_TRUE(disk.Exists(path));
   StartNode("n1");
-  EXPECT_TRUE(WaitUntil([&] { return disk.ListFiles("/data").size() == 2; }));
-  EXPECT_TRUE(disk.Exists("/data/identity") && disk.Exists("/data/metadata"));
+  EXPECT_TRUE(WaitUntil([&] { return disk.ListFiles("/data").size() == 3; }));
+  for (const char* name : {"/data/identity", "/data/metadata", "/data/ports"}) {
+    EXPECT_TRUE(disk.Exists(name)) << name;
+  }
 }
 
 TEST_F(NodeTest, RepairsOnlyAfterTheRepairDelayAndWritesNothingWhileIdle) {
