@@ -2,6 +2,7 @@
 
 #include "base/condition.h"
 #include "base/logging.h"
+#include "cluster/metadata/failure_domains.h"
 #include "cluster/migration/ownership_repair.h"
 #include "cluster/migration/shard_removal.h"
 
@@ -64,6 +65,18 @@ bool MayHoldUnpublishedSlots(const OwnershipLog& log, const SlotSet& slots) {
   return std::ranges::any_of((slots & held_slots).ToVector(), [&](SlotId slot) {
     return log.context().cluster.view()->FindSlotOwner(slot) != log.context().shard;
   });
+}
+
+// Slots that survive the loss of a host must not move to a shard that does not.
+Status CheckTargetSpansHosts(const ClusterView& view, ShardId source, ShardId target) {
+  const auto count_hosts = [&](ShardId id) {
+    return CountDomains(FailureDomain::kHost, ListVoterLocations(view, GetShardRecord(view, id)));
+  };
+  if (count_hosts(target) != 1 || count_hosts(source) <= 1) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "all voters of shard {} are on one host, unlike those of shard {}; it takes the "
+                   "slots once it has a voter on another host",
+                   target, source);
 }
 
 // Sets `epoch` in each cancelled or failed migration to this shard that has left no unpublished
@@ -201,6 +214,7 @@ Task<Status> MigrationRunner::ImportFromOneSource(const SlotSet& missing_slots) 
     co_return MakeError(ErrorCode::kUnavailable, "the routing map lacks the owner of slot {}",
                         first);
   }
+  CO_RETURN_IF_ERROR(CheckTargetSpansHosts(*context_.cluster.view(), *source, context_.shard));
   co_return co_await importer_.Import(operation_.id, *source, missing_slots, operation_.source_node,
                                       progress_);
 }

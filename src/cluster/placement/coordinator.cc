@@ -60,7 +60,8 @@ class Coordinator {
       return entry.second.record.is_saturation_steady && IsShardSaturated(GetView(), entry.first);
     };
     return std::ranges::any_of(GetView().operations, has_plan) ||
-           std::ranges::any_of(GetView().placements, is_hot);
+           std::ranges::any_of(GetView().placements, is_hot) ||
+           !ListNodesToProbe(GetView()).empty();
   }
 
   // It asks the nearest predecessor first, so each node usually gets one request per round.

@@ -1,6 +1,7 @@
 #include "cluster/placement/copy_moves.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <utility>
@@ -102,6 +103,16 @@ class MoveScheduler {
     }
   }
 
+  // A drain or a replacement may have placed a shard on one host, because the nodes of the others
+  // were down. If one is back while the old node still votes, it gets the copy instead.
+  void ScheduleRedirections() {
+    for (const auto& [id, entry] : view_.operations) {
+      const OperationRecord& operation = entry.record;
+      if (operation.IsFinished() || IsOldNodeUnreachable(view_, operation)) continue;
+      for (const ShardId shard : operation.moved_shards) TryRedirection(operation, shard);
+    }
+  }
+
   // Moves one copy of each shard that has several on one host or in one zone, if another has none.
   void ScheduleSeparations() {
     const DomainSpread spread(view_);
@@ -179,7 +190,7 @@ class MoveScheduler {
   }
 
   void ScheduleDrain(OperationRecord& drain) {
-    NodeSelector selector(view_, drain.excluded_nodes);
+    NodeSelector selector(view_, ListExcludedNodes(view_, drain));
     for (const auto& [shard, placement] : view_.placements) {
       if (GetPlacement(shard).HasNode(drain.source_node) && TryEvacuate(selector, shard, drain)) {
         drain.moved_shards.push_back(shard);
@@ -211,7 +222,28 @@ class MoveScheduler {
     const std::optional<std::string> target =
         IsNodeUnreachable(view_, drain, source) ? selector.SelectRepairNode(peers, incoming_.counts)
                                                 : selector.SelectNode(peers);
-    return target && TryMove(shard, source, *target);
+    return target && !FindSilentReceiver(view_, drain, GetPlacement(shard), *target) &&
+           TryMove(shard, source, *target);
+  }
+
+  void TryRedirection(const OperationRecord& operation, ShardId id) {
+    if (!view_.shards.contains(id) || !view_.placements.contains(id)) return;
+    const ShardRecord& shard = view_.shards.at(id).record;
+    const std::vector<std::string> nodes = GetPlacement(id).nodes;
+    const auto receiver = std::ranges::find_if(
+        nodes, [&](const std::string& node) { return !shard.HasVoterOn(node); });
+    if (receiver == nodes.end() || !shard.HasVoterOn(operation.source_node) ||
+        CountHosts(view_, nodes) > 1 ||
+        CountDomains(FailureDomain::kHost, ListVoterLocations(view_, shard)) == 1) {
+      return;
+    }
+    std::vector<std::string> excluded_nodes = ListExcludedNodes(view_, operation);
+    std::ranges::copy(ListNodesWithoutRoom(view_), std::back_inserter(excluded_nodes));
+    std::vector<std::string> peers = ListPeers(id, *receiver);
+    const auto target = NodeSelector(view_, excluded_nodes).SelectNode(peers);
+    if (!target) return;
+    peers.push_back(*target);
+    if (CountHosts(view_, peers) > 1) TryMove(id, *receiver, *target);
   }
 
   bool HasMemory(const std::string& target) const {
@@ -281,6 +313,7 @@ std::optional<PlanStep> PlanCopyMoves(const ClusterView& view) {
   MoveScheduler scheduler(view);
   scheduler.ScheduleRepairs();
   scheduler.ScheduleOperations(/*are_drains=*/true);
+  scheduler.ScheduleRedirections();
   scheduler.ScheduleSeparations();
   scheduler.ScheduleOperations(/*are_drains=*/false);
   return std::move(scheduler).BuildStep();
@@ -318,9 +351,7 @@ std::optional<PlanStep> PlanRepairRelocation(const ClusterView& view, const Oper
 }
 
 Status CheckDrain(const ClusterView& view, const OperationRecord& drain) {
-  std::vector<std::string> excluded_nodes = drain.excluded_nodes;
-  excluded_nodes.push_back(drain.source_node);
-  const size_t node_count = NodeSelector(view, excluded_nodes).candidate_count();
+  const size_t node_count = NodeSelector(view, ListExcludedNodes(view, drain)).candidate_count();
   if (node_count >= kCopiesPerShard) return {};
   return MakeError(ErrorCode::kConflict,
                    "without {} only {} nodes are available, and {} are required; add a node",

@@ -26,6 +26,13 @@ bool IsRunningPlan(const OperationRecord& operation) {
   return HasMovePlan(operation.type) && operation.state == OperationState::kRunning;
 }
 
+// It has no plan, but selects nodes until it ends.
+bool IsEvacuation(const OperationRecord& operation) {
+  return (operation.type == OperationType::kDrainNode ||
+          operation.type == OperationType::kReplaceNode) &&
+         !operation.IsFinished() && operation.parent == OperationId{};
+}
+
 bool IsSilentForTooLong(const Survey& survey, const std::string& node, uint64_t copy_bytes) {
   const auto silence = survey.silent_nodes.find(node);
   return silence != survey.silent_nodes.end() &&
@@ -83,9 +90,25 @@ std::optional<PlanStep> PlanEarlyRepair(const ClusterView& view, const Survey& s
   return std::nullopt;
 }
 
+// Returns the number of nodes that are no longer excluded.
+size_t ReadmitReachableNodes(const Survey& survey, OperationRecord& operation) {
+  return std::erase_if(operation.excluded_nodes, [&](const std::string& node) {
+    return survey.reachable_nodes.contains(node);
+  });
+}
+
+std::optional<PlanStep> PlanReadmission(const Survey& survey,
+                                        Versioned<OperationRecord> evacuation) {
+  OperationRecord& operation = evacuation.record;
+  if (ReadmitReachableNodes(survey, operation) == 0) return std::nullopt;
+  PlanStep step{.description = fmt::format("operation {} now avoids {} unreachable nodes",
+                                           operation.id, operation.excluded_nodes.size())};
+  AddSwap(step.transaction, operation, evacuation.revision);
+  return step;
+}
+
 void UpdateExcludedNodes(const Survey& survey, OperationRecord& operation) {
-  std::erase_if(operation.excluded_nodes,
-                [&](const std::string& node) { return survey.reachable_nodes.contains(node); });
+  ReadmitReachableNodes(survey, operation);
   for (const auto& [node, silence] : survey.silent_nodes) {
     if (silence >= kExclusionDelay && std::ranges::count(operation.excluded_nodes, node) == 0) {
       operation.excluded_nodes.push_back(node);
@@ -217,8 +240,8 @@ std::set<std::string> ListNodesToProbe(const ClusterView& view) {
   std::set<std::string> nodes;
   bool has_plan = false;
   for (const auto& [id, operation] : view.operations) {
-    if (!IsRunningPlan(operation.record)) continue;
-    has_plan = true;
+    if (!IsRunningPlan(operation.record) && !IsEvacuation(operation.record)) continue;
+    has_plan |= IsRunningPlan(operation.record);
     for (const std::string& node : operation.record.excluded_nodes) {
       if (!view.HasNodeFlag(node, &NodeRecord::is_down)) nodes.insert(node);
     }
@@ -252,6 +275,9 @@ std::vector<PlanStep> PlanRevisions(const ClusterView& view, const Survey& surve
   // Each revision counts the moves of the earlier ones.
   std::optional<ClusterView> revised_view;
   for (const auto& [id, operation] : view.operations) {
+    if (IsEvacuation(operation.record)) {
+      if (auto step = PlanReadmission(survey, operation)) steps.push_back(std::move(*step));
+    }
     if (!IsRunningPlan(operation.record)) continue;
     const ClusterView& current = revised_view ? *revised_view : view;
     std::optional<PlanStep> step = PlanEarlyRepair(current, survey, operation.record);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/placement/domain_spread.h"
 #include "cluster/placement/node_selection.h"
 
 namespace pinkv {
@@ -12,6 +13,12 @@ namespace {
 
 // The operation and two NodeRecords are written with the placements.
 constexpr size_t kPlacementsPerTransaction = MetadataTransaction::kMaxOperations - 3;
+
+// The operation whose `excluded_nodes` are current for `operation`.
+const OperationRecord& GetRootOperation(const ClusterView& view, const OperationRecord& operation) {
+  const auto parent = view.operations.find(operation.parent);
+  return parent == view.operations.end() ? operation : parent->second.record;
+}
 
 // An operation edits each placement once, so two opposite replacements cannot alternate forever.
 Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView& view,
@@ -24,9 +31,7 @@ Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView
     }
   }
   if (edited.empty()) return edited;
-  std::vector<std::string> excluded_nodes = operation.excluded_nodes;
-  excluded_nodes.push_back(operation.source_node);
-  NodeSelector selector(view, excluded_nodes);
+  NodeSelector selector(view, ListExcludedNodes(view, operation));
   for (auto& [placement, revision] : edited) {
     std::vector<std::string> peers = placement.nodes;
     std::erase(peers, operation.source_node);
@@ -36,6 +41,12 @@ Result<std::vector<Versioned<PlacementRecord>>> EditPlacements(const ClusterView
                        "shard {} already has a copy on {}, and no other node can take the copy on "
                        "{}; add a node",
                        placement.id, operation.target_node, operation.source_node);
+    }
+    if (const auto node = FindSilentReceiver(view, operation, placement, *successor)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the copy of shard {} needs the host or zone of {}, which does not answer; "
+                       "start or drain that node",
+                       placement.id, *node);
     }
     std::ranges::replace(placement.nodes, operation.source_node, *successor);
   }
@@ -121,6 +132,7 @@ std::optional<PlanStep> PlanCompletion(const PlanInputs& inputs,
 std::optional<PlanStep> PlanReplacement(const PlanInputs& inputs,
                                         const Versioned<OperationRecord>& operation) {
   auto edited = EditPlacements(inputs.view, operation.record);
+  if (!edited && edited.error().code == ErrorCode::kUnavailable) return std::nullopt;
   if (!edited) {
     return PlanOperationEnd(operation, inputs.now, OperationState::kFailed, edited.error().message);
   }
@@ -177,6 +189,43 @@ std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
     }
   }
   return nodes;
+}
+
+std::vector<std::string> ListSilentNodes(const ClusterView& view,
+                                         const OperationRecord& operation) {
+  const OperationRecord& root = GetRootOperation(view, operation);
+  std::vector<std::string> nodes = root.excluded_nodes;
+  std::erase_if(nodes, [&](const std::string& node) {
+    return !IsNodeAvailable(view, node) || std::ranges::count(root.drained_nodes, node) > 0;
+  });
+  return nodes;
+}
+
+std::optional<std::string> FindSilentReceiver(const ClusterView& view,
+                                              const OperationRecord& operation,
+                                              const PlacementRecord& placement,
+                                              const std::string& target) {
+  if (IsOldNodeUnreachable(view, operation)) return std::nullopt;
+  const auto keeps_spread = [&](const std::string& node) {
+    return DoesMoveKeepSpread(view, placement, operation.source_node, node);
+  };
+  for (const std::string& node : ListSilentNodes(view, operation)) {
+    if (!placement.HasNode(node) && keeps_spread(node) && !keeps_spread(target)) return node;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> ListExcludedNodes(const ClusterView& view,
+                                           const OperationRecord& operation) {
+  const OperationRecord& root = GetRootOperation(view, operation);
+  std::vector<std::string> nodes = root.excluded_nodes;
+  nodes.insert(nodes.end(), root.drained_nodes.begin(), root.drained_nodes.end());
+  nodes.push_back(operation.source_node);
+  return nodes;
+}
+
+bool IsOldNodeUnreachable(const ClusterView& view, const OperationRecord& operation) {
+  return IsNodeUnreachable(view, GetRootOperation(view, operation), operation.source_node);
 }
 
 }  // namespace pinkv

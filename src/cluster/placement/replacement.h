@@ -30,4 +30,19 @@ void SumSyncProgress(const ClusterView& view, OperationRecord& replacement);
 std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
                                                 const OperationRecord& operation);
 
+// The nodes that a drain or a replacement avoids only because they have not answered.
+std::vector<std::string> ListSilentNodes(const ClusterView& view, const OperationRecord& operation);
+// One of them that, unlike `target`, would keep the hosts and zones of `placement` distinct. While
+// the old node answers, the move waits until that node does too, or is marked as down.
+std::optional<std::string> FindSilentReceiver(const ClusterView& view,
+                                              const OperationRecord& operation,
+                                              const PlacementRecord& placement,
+                                              const std::string& target);
+
+// Those that a drain or a replacement cannot select. The drain of a resize follows that resize.
+std::vector<std::string> ListExcludedNodes(const ClusterView& view,
+                                           const OperationRecord& operation);
+// Whether its old node has not answered since it was requested, or is failing.
+bool IsOldNodeUnreachable(const ClusterView& view, const OperationRecord& operation);
+
 }  // namespace pinkv

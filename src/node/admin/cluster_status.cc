@@ -315,6 +315,22 @@ std::string DescribeAwaitedCopy(const ClusterView& view, const NodeReports& repo
   return fmt::format("{}: {}", prefix, copy->detail);
 }
 
+// Empty unless the drain or replacement has copies left to place, and may wait for a silent node.
+std::string DescribeSilentReceivers(const ClusterView& view, const OperationRecord& operation) {
+  const std::vector<std::string> nodes = ListSilentNodes(view, operation);
+  const auto has_old_node = [&](const auto& entry) {
+    return entry.second.record.HasNode(operation.source_node);
+  };
+  if (nodes.empty() || IsOldNodeUnreachable(view, operation) ||
+      std::ranges::none_of(view.placements, has_old_node)) {
+    return {};
+  }
+  return fmt::format(
+      "copies that need the host or zone of a silent node wait until it answers, is drained or is "
+      "marked as down: {}",
+      fmt::join(nodes, ", "));
+}
+
 void AppendDetail(OperationRecord& operation, const std::string& detail) {
   if (!operation.detail.empty() && !detail.empty()) operation.detail += "; ";
   operation.detail += detail;
@@ -333,6 +349,8 @@ Json BuildOperationStatus(const ClusterView& view, const NodeReports& reports,
   if (operation.type == kDrainNode && !operation.IsFinished() && operation.detail.empty()) {
     operation.detail = DescribeMemoryShortage(view);
   }
+  if (empties_node && !operation.IsFinished())
+    AppendDetail(operation, DescribeSilentReceivers(view, operation));
   for (const auto& [node, shard] : FindAwaitedNodes(view, operation)) {
     AppendDetail(operation, DescribeAwaitedCopy(view, reports, node, shard));
   }
