@@ -10,6 +10,15 @@ acknowledged was lost. This is one of the defaults of bug 317.
 No exact answer exists. The silent pair cannot tell a recovery from an outage of etcd and of the
 third copy, and the command cannot tell a partition from two dead machines.
 
+## Decision
+
+**The command never relies on the lease.** It refuses while the silent voters, together with those
+that have not learned of the recovery, could commit. The operator powers one off and declares it
+lost. [Bug 402](bug-402-paused-primary-outlives-recovery.md) has the proof that nothing less is safe.
+The lease stays, because it limits the effect of a wrong declaration, and because the command of
+version 0.5 waits for it. The rest of this file describes that earlier design, of which the lease and
+the announcement remain.
+
 ## Options
 
 | Option | Result |
@@ -53,6 +62,6 @@ The command also refuses while a reachable member hears the primary.
 
 ## Tests
 
-`RecoveryFenceScenario` covers both sides: the old primary and its replica have stopped before the
-recovery begins, and a shard serves through 5 minutes without etcd, with most nodes down or with one
+`RecoveryFenceScenario` covers both sides: the recovery is refused while the old primary could
+serve, and a shard serves through 5 minutes without etcd, with most nodes down or with one
 of three.

@@ -14,6 +14,7 @@
 #include "cluster/election/serving_lease.h"
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/log_copy.h"
+#include "cluster/membership/log_rollback.h"
 #include "cluster/membership/logged_membership.h"
 #include "cluster/membership/timeouts.h"
 
@@ -191,6 +192,8 @@ class Election {
 
   Task<Status> Perform(Machine::RecoverLog action) {
     context_.runtime.ReachProbe("failover.sealed");
+    CO_RETURN_IF_ERROR(CheckLogIsNotRolledBack(*context_.cluster.view(), base_.record,
+                                               action.log.end.epoch, action.log.end.address));
     const SealRequest& request = machine_.seal_request();
     if (NeedsStoredVotes(base_.record, request.epoch, !request.unreserved_base_epoch,
                          machine_.GetSealedMembers())) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cluster/membership/logged_membership.h"
+#include "cluster/membership/seal_rule.h"
 
 namespace pinkv {
 namespace {
@@ -56,15 +56,6 @@ bool CanServeAlone(const ShardRecord& record, const std::set<std::string>& nodes
          std::ranges::count_if(record.members, [&](const Member& member) {
            return member.is_voter && nodes.contains(member.node);
          }) >= 2;
-}
-
-// The primary may not know a learner that has no role.
-bool CanRenewLeaseAlone(const ShardRecord& record, const std::set<std::string>& nodes) {
-  const VoterConfiguration configuration = GetConfiguration(record);
-  return AreMostNodes(record, nodes.size()) ||
-         std::ranges::all_of(record.members, [&](const Member& member) {
-           return !HasRole(configuration, member.copy) || nodes.contains(member.node);
-         });
 }
 
 }  // namespace pinkv

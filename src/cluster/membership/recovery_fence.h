@@ -1,9 +1,12 @@
-// How `pinkv recover-shard` stops a primary that it cannot reach, as pure functions. Unlike the
-// other rules, this one relies on the rates of clocks. See journal/recovery-fence.md.
+// How `pinkv recover-shard` excludes a primary that it cannot reach, as pure functions. See
+// journal/recovery-fence.md.
 //
-// A primary commits only while it has a lease. It renews that from all its members, from etcd or
-// from most nodes, as long as these know of no recovery. The recovery is therefore announced first,
-// and begins once those who have not learned of it are too few, and the last lease has ended.
+// The recovery is announced first, and a voter that learns of it follows no earlier primary. It
+// begins once the other voters cannot commit, not counting those that an operator has declared off.
+//
+// A primary also commits only while it has a lease. It renews that from all its members, from etcd
+// or from most nodes, as long as these know of no recovery. That limits the effect of a wrong
+// declaration, and the command of version 0.5 relies on it.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +18,6 @@
 namespace pinkv {
 
 inline constexpr Duration kServingLeaseDuration = 30s;
-inline constexpr Duration kRecoveryFenceDelay = kServingLeaseDuration + 5s;
 
 // An epoch above every one that a copy may have promised under `record`.
 Epoch ChooseRecoveryEpoch(const ShardRecord& record);
@@ -33,7 +35,5 @@ bool AreMostNodes(const ShardRecord& record, size_t node_count);
 
 // Whether the copies on `nodes` could commit without any other.
 bool CanServeAlone(const ShardRecord& record, const std::set<std::string>& nodes);
-// Whether they could also renew the lease with `nodes` alone.
-bool CanRenewLeaseAlone(const ShardRecord& record, const std::set<std::string>& nodes);
 
 }  // namespace pinkv

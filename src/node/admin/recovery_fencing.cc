@@ -13,6 +13,8 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
+// Only the refusal depends on it.
+constexpr Duration kAnnouncementTimeout = 15s;
 // The requests share the event loop of a serving copy.
 constexpr size_t kMaxConcurrentRequests = 32;
 // A failover may wait for most nodes, so the silent nodes of a whole zone must not delay it.
@@ -59,6 +61,25 @@ Task<bool> IsStopped(NodeLoop& loop, const NodeRecord& node) {
 bool IsDeclaredLost(const ShardRecord& shard, const NodeRecord& node) {
   return std::ranges::any_of(node.lost_copies,
                              [&](CopyId copy) { return shard.FindMember(copy) != nullptr; });
+}
+
+// A paused VM keeps its lease for any length of time, and a primary below format level 5 has none.
+std::unexpected<Error> MakeSilentVotersError(const ClusterView& view, const ShardRecord& record,
+                                             const std::set<std::string>& nodes) {
+  const Member* voter = record.FindMember(record.primary);
+  for (const Member& member : record.members) {
+    if (!nodes.contains(voter->node) && member.is_voter) voter = &member;
+  }
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "nothing was changed: {} do not answer, and if they are only cut off or paused, they are "
+      "enough to keep serving shard {}. Make sure that {} is powered off, and say so with `pinkv "
+      "drain-node {} --disk-lost`{}",
+      fmt::join(nodes, ", "), record.id, voter->node, voter->node,
+      view.IsFormatLevel5Enabled()
+          ? ""
+          : ". That requires the end of the upgrade, so first drain the silent nodes and upgrade "
+            "the others");
 }
 
 // A node that has no open copy needs no etcd to open one, so its view decides.
@@ -114,11 +135,10 @@ Task<bool> AskMostNodes(NodeLoop& loop, ShardRecord shard, Epoch epoch) {
   co_return AreMostNodes(shard, unaware_count);
 }
 
-Task<Result<NodesToFence>> FindNodesToFence(NodeLoop& loop, const ClusterView& view, ShardId shard,
-                                            const NodeReports& reports) {
+Task<Result<std::set<std::string>>> FindNodesToFence(NodeLoop& loop, const ClusterView& view,
+                                                     ShardId shard, const NodeReports& reports) {
   const ShardRecord& record = view.shards.at(shard).record;
   std::set<std::string> nodes;
-  if (record.node_count == 0) co_return {};  // Its primary has no lease.
   std::set<std::string> stopped_nodes;
   co_await VisitNodes(loop, view, [&](const NodeRecord& node) -> Task<> {
     if (reports.at(node.name) || IsDeclaredLost(record, node)) co_return;
@@ -133,58 +153,43 @@ Task<Result<NodesToFence>> FindNodesToFence(NodeLoop& loop, const ClusterView& v
             AllowsUnreservedElections(record));
   };
   if (std::ranges::any_of(record.members, may_be_silent_primary)) nodes.merge(stopped_nodes);
-  if (!CanServeAlone(record, nodes)) {
-    // A voter that is cut off from etcd may regain its link to a silent copy after the recovery.
-    // Only the announced epoch stops it: a candidate can serve any other reserved one without etcd.
-    for (const Member& member : record.members) {
-      const auto report = reports.find(member.node);
-      if (!member.is_voter || report == reports.end() || !report->second) continue;
-      const CopyReport* copy = FindMemberReport(reports, member);
-      if (copy == nullptr && IsSuperseded(record, member)) continue;
-      if (!co_await KnowsOfRecovery(loop, view.nodes.at(member.node).record, record, copy)) {
-        nodes.insert(member.node);
-      }
-    }
-    co_return CanServeAlone(record, nodes) ? NodesToFence{nodes} : NodesToFence{};
-  }
-  if (!CanRenewLeaseAlone(record, nodes))
-    co_return NodesToFence{nodes, /*needs_lease_expiry=*/true};
-  const Member* voter = record.FindMember(record.primary);
+  if (CanServeAlone(record, nodes)) co_return MakeSilentVotersError(view, record, nodes);
+  // A voter that is cut off from etcd may regain its link to a silent copy after the recovery.
+  // Only the announced epoch stops it: a candidate can serve any other reserved one without etcd.
   for (const Member& member : record.members) {
-    if (!nodes.contains(voter->node) && member.is_voter) voter = &member;
+    const auto report = reports.find(member.node);
+    if (!member.is_voter || report == reports.end() || !report->second) continue;
+    const CopyReport* copy = FindMemberReport(reports, member);
+    if (copy == nullptr && IsSuperseded(record, member)) continue;
+    if (!co_await KnowsOfRecovery(loop, view.nodes.at(member.node).record, record, copy)) {
+      nodes.insert(member.node);
+    }
   }
-  co_return MakeError(
-      ErrorCode::kUnavailable,
-      "nothing was changed: {} do not answer, and if they are only cut off, they are enough to "
-      "keep serving shard {}. Make sure that {} is off, and say so with `pinkv drain-node {} "
-      "--disk-lost`",
-      fmt::join(nodes, ", "), shard, voter->node, voter->node);
+  co_return CanServeAlone(record, nodes) ? nodes : std::set<std::string>();
 }
 
-Task<Status> FenceSilentPrimary(NodeLoop& loop, const ClusterView& view, ShardId shard,
-                                const NodeReports& reports, std::set<std::string> silent_nodes) {
+Task<Error> AnnounceRecoveryToVoters(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                     std::set<std::string> fenced_nodes) {
   const auto& [record, revision] = view.shards.at(shard);
-  const std::string names = fmt::to_string(fmt::join(silent_nodes, ", "));
-  std::set<std::string> unaware_nodes = std::move(silent_nodes);
-  const bool is_announced = IsRecoveryAnnounced(record);
-  Duration max_age{};
-  if (is_announced) {
-    co_await VisitNodes(loop, view, [&](const NodeRecord& node) -> Task<> {
-      if (!reports.at(node.name)) co_return;
-      const Result<FenceReport> report = co_await FetchFenceReport(loop, node, shard);
-      const bool is_aware = report && report->fence_epoch == GetFenceEpoch(record);
-      const Duration age = is_aware ? report->age_ms * 1ms : 0ms;
-      if (age < kRecoveryFenceDelay) unaware_nodes.insert(node.name);
-      max_age = std::max(max_age, age);
-    });
-    if (!CanRenewLeaseAlone(record, unaware_nodes)) co_return {};
-  } else {
-    CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, AnnounceRecovery(record), revision));
+  std::erase_if(fenced_nodes, [&](const std::string& node) { return !record.HasVoterOn(node); });
+  if (!IsRecoveryAnnounced(record)) {
+    const auto swapped = co_await SwapRecord(*loop.metadata, AnnounceRecovery(record), revision);
+    if (!swapped) co_return swapped.error();
+  } else if (const auto report =
+                 co_await FetchFenceReport(loop, view.nodes.at(loop.node.info.name).record, shard);
+             report && report->age_ms * 1ms >= kAnnouncementTimeout) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "the recovery has not begun: the copies on {} have not learned of it, and they are enough "
+        "to keep serving shard {}. Those that answer need etcd and the current version. Otherwise "
+        "make sure that a silent one is off, and say so with `pinkv drain-node NAME --disk-lost`",
+        fmt::join(fenced_nodes, ", "), shard)
+        .error();
   }
   co_return MakeError(ErrorCode::kInProgress,
-                      "{} may only be cut off; waiting until they have stopped serving shard {} "
-                      "({} of {} s)",
-                      names, shard, max_age / 1s, kRecoveryFenceDelay / 1s);
+                      "waiting until the copies of shard {} on {} have learned of the recovery",
+                      shard, fmt::join(fenced_nodes, ", "))
+      .error();
 }
 
 }  // namespace pinkv

@@ -16,21 +16,14 @@ Task<Result<std::string>> DescribeRecoveryFence(NodeLoop& loop, ShardId shard);
 // Whether most nodes answer, and know of no recovery that ends `epoch`.
 Task<bool> AskMostNodes(NodeLoop& loop, ShardRecord shard, Epoch epoch);
 
-struct NodesToFence {
-  // The unreachable nodes, and those of the voters that do not know of the recovery. Empty if
-  // they could not serve the shard.
-  std::set<std::string> names;
-  // The unreachable ones alone could serve, so only the end of the lease stops them.
-  bool needs_lease_expiry = false;
-};
+// The unreachable nodes and those of the voters that do not know of the recovery, if their copies
+// could serve the shard; otherwise none. Fails if the unreachable ones could do that alone.
+Task<Result<std::set<std::string>>> FindNodesToFence(NodeLoop& loop, const ClusterView& view,
+                                                     ShardId shard, const NodeReports& reports);
 
-// Fails if nothing that the other nodes do could stop them.
-Task<Result<NodesToFence>> FindNodesToFence(NodeLoop& loop, const ClusterView& view, ShardId shard,
-                                            const NodeReports& reports);
-
-// Announces the recovery. Fails with kInProgress until the lease of a primary on `silent_nodes` has
-// ended for good, and with kConflict if the record has changed.
-Task<Status> FenceSilentPrimary(NodeLoop& loop, const ClusterView& view, ShardId shard,
-                                const NodeReports& reports, std::set<std::string> silent_nodes);
+// Announces the recovery, and returns why it cannot begin yet: kInProgress while the voters among
+// `fenced_nodes` may still learn of it, and kConflict if the record has changed.
+Task<Error> AnnounceRecoveryToVoters(NodeLoop& loop, const ClusterView& view, ShardId shard,
+                                     std::set<std::string> fenced_nodes);
 
 }  // namespace pinkv

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "cluster/membership/log_rollback.h"
 #include "cluster/membership/logged_membership.h"
-#include "cluster/membership/recovery_fence.h"
 #include "cluster/placement/recovery.h"
 #include "node/admin/admin_client.h"
 #include "node/admin/operation_requests.h"
@@ -65,6 +65,7 @@ OpenCopies InspectOpenCopies(const ClusterView& view, const ShardRecord& shard,
   SealedMembers members;
   SealedMembers voters;
   std::vector<VoterConfiguration> pending;
+  std::pair<Epoch, LogAddress> highest_end;  // Among the members that an election seals.
   bool has_complete_voter = false;
   bool has_serving_primary = false;
   for (const Member& member : shard.members) {
@@ -79,10 +80,14 @@ OpenCopies InspectOpenCopies(const ClusterView& view, const ShardRecord& shard,
     has_serving_primary |= copy->is_primary;
     if (!copy->store.is_complete) continue;
     has_complete_voter |= member.is_voter;
+    if (HasRole(GetConfiguration(shard), member.copy)) {
+      highest_end = std::max(highest_end, {copy->store.end_epoch, copy->store.end_address});
+    }
     copies.candidates.push_back(
         {member.node, copy->id, copy->store.end_epoch, copy->store.end_address, false, ""});
   }
-  copies.can_seal = has_complete_voter && CheckSealRule(shard, voters);
+  copies.can_seal = has_complete_voter && CheckSealRule(shard, voters) &&
+                    CheckLogIsNotRolledBack(view, shard, highest_end.first, highest_end.second);
   copies.can_elect =
       copies.can_seal && (has_serving_primary ||
                           CheckElectionRule(shard, members, view.IsFormatLevel5Enabled(), pending));
@@ -257,7 +262,8 @@ struct RecoveryPlan {
   std::string survivor_description;
   std::string description;
   PlanStep step;
-  NodesToFence fenced_nodes{};  // They may be serving the shard, so the step must wait.
+  // Their copies could serve without knowing of the recovery, so the step must wait.
+  std::set<std::string> fenced_nodes{};
 };
 
 // Whether `choice` loses no more than the dry run that `named` it has described.
@@ -400,11 +406,11 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   MetadataTransaction transaction;
   if (request.accepts_data_loss) {
     CO_RETURN_IF_ERROR(CheckChoice(recovery.record.choice, plan, request));
-    if (!plan.fenced_nodes.names.empty()) {
-      const Status fenced =
-          co_await FenceSilentPrimary(loop, *view, request.shard, reports, plan.fenced_nodes.names);
-      if (!fenced && fenced.error().code == ErrorCode::kConflict) co_return std::nullopt;
-      CO_RETURN_IF_ERROR(fenced);
+    if (!plan.fenced_nodes.empty()) {
+      const Error error =
+          co_await AnnounceRecoveryToVoters(loop, *view, request.shard, plan.fenced_nodes);
+      if (error.code == ErrorCode::kConflict) co_return std::nullopt;
+      co_return std::unexpected(error);
     }
     transaction = std::move(plan.step.transaction);
     RequireUnchanged(transaction, recovery);
@@ -421,12 +427,8 @@ Task<Result<std::optional<std::string>>> AttemptRecovery(NodeLoop& loop,
   }
   CO_RETURN_IF_ERROR(committed);
   if (!request.accepts_data_loss) {
-    const std::string delay = fmt::format(
-        ". It first waits {} s, after which copies that are only cut off have stopped "
-        "serving",
-        kRecoveryFenceDelay / 1s);
-    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}{}",
-                        plan.description, plan.fenced_nodes.needs_lease_expiry ? delay : "");
+    co_return MakeError(ErrorCode::kAborted, "nothing was changed. With --accept-data-loss, {}",
+                        plan.description);
   }
   LogWarning("{}; {}", plan.description, plan.step.description);
   co_return plan.description;

@@ -66,7 +66,12 @@ class LostHandoffScenario : public testing::Test {
     }
   }
 
-  // Most nodes are silent, so the recovery requires a declaration that the primary is gone.
+  void DeclarePrimaryLost(ShardId shard) {
+    cluster_.RunAdminCommand({"disk-lost", cluster_.GetPrimaryNode(shard).name()});
+    cluster_.simulation().RunFor(100ms);
+  }
+
+  // Two voters are silent, so the recovery requires a declaration that the primary is gone.
   void RecoverSourceWhileTargetIsSilent() {
     SimulatedMachine& machine = cluster_.client_machine();
     const std::string primary = cluster_.GetPrimaryNode(source_).name();
@@ -83,6 +88,7 @@ class LostHandoffScenario : public testing::Test {
     survivor_->disk().RestoreSnapshot(snapshot_.value());
     survivor_->Start();
     cluster_.simulation().RunFor(3s);
+    DeclarePrimaryLost(shard);
     std::string description = cluster_.RecoverShard(shard);
     cluster_.WaitUntil("the shards are healthy", [&] { return cluster_.IsHealthy(); });
     return description;
@@ -247,6 +253,7 @@ TEST_F(LostHandoffScenario, SourceKeepsTheLastInstanceOfSlotsThatBothShardsHaveL
   }
   cluster_.simulation().RunFor(3s);
   for (const ShardId shard : {source_, target_}) {
+    DeclarePrimaryLost(shard);
     cluster_.RecoverShard(shard);
     cluster_.simulation().RunFor(10s);
   }

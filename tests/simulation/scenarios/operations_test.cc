@@ -137,11 +137,15 @@ void StopOtherCopies(Scenario& scenario, const SimulatedNode& survivor, FaultKin
   scenario.StartLoad();
   scenario.StopClients();
   scenario.RunFor(5s);
-  for (const Member& member : std::vector(scenario.GetShard(kShard).members)) {
-    if (member.node != survivor.name())
-      scenario.InjectFault(kind, scenario.GetNode(member.node), 1h);
-  }
+  std::vector<Member> others = scenario.GetShard(kShard).members;
+  std::erase_if(others, [&](const Member& member) { return member.node == survivor.name(); });
+  for (const Member& member : others) scenario.InjectFault(kind, scenario.GetNode(member.node), 1h);
   scenario.RunFor(3s);
+  SimulatedMachine& machine = scenario.client_machine();
+  ASSERT_TRUE(scenario.simulation().RunTask(
+      machine,
+      CallAdminCommand(machine, survivor.GetSeedEndpoint(), {"disk-lost", others[0].node}, 10s)));
+  scenario.RunFor(100ms);
 }
 
 TEST(RecoveryScenario, ShardRestartsFromItsLastReplicaAndIgnoresCopiesThatReturn) {

@@ -90,20 +90,47 @@ class FenceScenario : public Scenario {
         .message;
   }
 
-  void RecoverFrom(const SimulatedNode& survivor) {
+  // Returns the reply, or the refusal of the dry run or of the recovery.
+  Result<std::string> RecoverFrom(const SimulatedNode& survivor) {
     std::vector<std::string> arguments = {"recover-shard", "0", "from-node", survivor.name()};
     const auto request_recovery = [&] {
       return simulation().RunTask(
           client_machine(),
           CallAdminCommand(client_machine(), spares[0]->GetSeedEndpoint(), arguments, 20s));
     };
-    ASSERT_THAT(request_recovery().error().message, HasSubstr("With --accept-data-loss"));
+    Result<std::string> reply = request_recovery();
+    if (!reply.error().message.contains("With --accept-data-loss")) return reply;
     arguments.emplace_back("accept-data-loss");
-    for (auto reply = request_recovery(); !reply; reply = request_recovery()) {
-      ASSERT_EQ(reply.error().code, ErrorCode::kInProgress) << reply.error().message;
-      ASSERT_LT(GetElapsedTime(), 5min);
+    for (reply = request_recovery();
+         !reply && reply.error().code == ErrorCode::kInProgress && GetElapsedTime() < 5min;
+         reply = request_recovery()) {
       RunFor(1s);
     }
+    return reply;
+  }
+
+  void ExpectRecoveryIsRefused(const SimulatedNode& survivor) {
+    const Result<std::string> reply = RecoverFrom(survivor);
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr("enough to keep serving"));
+    EXPECT_EQ(GetShard(kShard).recovery_epoch, Epoch{});
+  }
+
+  void DeclareDiskLost(const SimulatedNode& node, const SimulatedNode& seed) {
+    ASSERT_TRUE(simulation().RunTask(client_machine(),
+                                     CallAdminCommand(client_machine(), seed.GetSeedEndpoint(),
+                                                      {"disk-lost", node.name()}, 20s)));
+    RunFor(1s);
+  }
+
+  // The recovery is refused until the voter `unaware` has learned of it, and then begins.
+  void RecoverOnceInformed(const SimulatedNode& survivor, const SimulatedNode& unaware) {
+    ASSERT_NO_FATAL_FAILURE(ExpectRecoveryIsRefused(survivor));
+    metadata().SetReachable(unaware.machine(), true);
+    RunFor(15s);
+    metadata().SetReachable(unaware.machine(), false);
+    const Result<std::string> reply = RecoverFrom(survivor);
+    ASSERT_TRUE(reply) << reply.error().message;
   }
 
   SimulatedNode* primary;
@@ -121,7 +148,7 @@ class FenceScenario : public Scenario {
   Endpoint replica_endpoint_;
 };
 
-TEST(RecoveryFenceScenario, CopiesThatAreCutOffStopServingBeforeTheRecoveryBegins) {
+TEST(RecoveryFenceScenario, CopiesThatAreWronglyDeclaredOffStopServingWithTheirLease) {
   for (const bool reaches_other_nodes : {false, true}) {
     FenceScenario scenario(fmt::format("cut off, other nodes {}", reaches_other_nodes), 5);
     SimulatedNode& survivor = *scenario.replicas[1];
@@ -138,8 +165,10 @@ TEST(RecoveryFenceScenario, CopiesThatAreCutOffStopServingBeforeTheRecoveryBegin
       ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(3s));
     }
     ASSERT_EQ(scenario.ReadFromFirstReplica(), R"("1")");
-    EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("first waits 35 s"));
+    EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
+    scenario.DeclareDiskLost(*scenario.primary, survivor);
     scenario.RecoverShard(kShard, &survivor);
+    scenario.RunFor(kServingLeaseDuration + 5s);
     EXPECT_NE(scenario.primary->FindCopy(kShard)->replicator.role(), ServingRole::kPrimary);
     EXPECT_NE(scenario.WriteToFirstPrimary(), kOk);
     EXPECT_NE(scenario.ReadFromFirstReplica(), R"("1")");
@@ -147,6 +176,33 @@ TEST(RecoveryFenceScenario, CopiesThatAreCutOffStopServingBeforeTheRecoveryBegin
       return survivor.FindCopy(kShard)->replicator.role() == ServingRole::kPrimary;
     });
   }
+}
+
+// Their clocks stand still, so their lease outlasts any wait.
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileTwoVotersArePaused) {
+  FenceScenario scenario("paused machines", 5);
+  SimulatedNode& survivor = *scenario.replicas[1];
+  scenario.RunFor(2s);
+  scenario.CutOff({scenario.primary, scenario.replicas[0]});
+  for (SimulatedNode* node : {scenario.primary, scenario.replicas[0]}) {
+    node->machine().Pause(/*stop_clock=*/true);
+  }
+  scenario.RunFor(2 * kServingLeaseDuration);
+  ASSERT_NO_FATAL_FAILURE(scenario.ExpectRecoveryIsRefused(survivor));
+
+  scenario.primary->LosePower();
+  scenario.DeclareDiskLost(*scenario.primary, survivor);
+  ASSERT_TRUE(scenario.RecoverFrom(survivor));
+  scenario.replicas[0]->machine().Resume();
+  scenario.ExpectFirstReplicaRefusesWrites();
+}
+
+// Such a primary has no lease.
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileTwoVotersAreCutOffDuringAnUpgrade) {
+  FenceScenario scenario("cut off below format level 5", 5, kVersion04FormatLevel);
+  scenario.CutOff({scenario.primary, scenario.replicas[0]});
+  ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(3s));
+  scenario.ExpectRecoveryIsRefused(*scenario.replicas[1]);
 }
 
 TEST(RecoveryFenceScenario, VoterThatIsCutOffFromEtcdDoesNotRejoinTheSilentPrimary) {
@@ -161,7 +217,7 @@ TEST(RecoveryFenceScenario, VoterThatIsCutOffFromEtcdDoesNotRejoinTheSilentPrima
   scenario.BlockLinks(survivor, unaware);
   survivor.Start();
   scenario.RunFor(3s);
-  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(survivor));
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverOnceInformed(survivor, unaware));
   scenario.UnblockLinks(*scenario.primary, unaware);
   for (int attempt = 0; attempt < 10; ++attempt) {
     scenario.RunFor(300ms);
@@ -183,7 +239,7 @@ TEST(RecoveryFenceScenario, CandidateThatIsCutOffFromEtcdDoesNotServeWithTheSile
   survivor.Crash();
   survivor.Start();
   scenario.RunFor(3s);
-  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(survivor));
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverOnceInformed(survivor, candidate));
   scenario.UnblockLinks(*scenario.primary, candidate);
   scenario.ExpectFirstReplicaRefusesWrites();
 }
@@ -205,7 +261,7 @@ TEST(RecoveryFenceScenario, SilentCandidateDoesNotServeWithAPrimaryThatIsCutOffF
     scenario.CutOff({&candidate});
   });
   scenario.RunFor(3s);
-  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(survivor));
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverOnceInformed(survivor, *scenario.primary));
   scenario.UnblockLinks(*scenario.primary, candidate);
   scenario.ExpectFirstReplicaRefusesWrites();
 }
@@ -229,11 +285,7 @@ TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileTheSilentNodesCouldKeepServing
   EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
 
   scenario.primary->LosePower();
-  ASSERT_TRUE(scenario.simulation().RunTask(
-      scenario.client_machine(),
-      CallAdminCommand(scenario.client_machine(), survivor.GetSeedEndpoint(),
-                       {"disk-lost", scenario.primary->name()}, 20s)));
-  scenario.RunFor(1s);
+  scenario.DeclareDiskLost(*scenario.primary, survivor);
   const Duration start = scenario.GetElapsedTime();
   scenario.RecoverShard(kShard, &survivor);
   EXPECT_LT(scenario.GetElapsedTime() - start, kServingLeaseDuration);
@@ -258,7 +310,7 @@ TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileAStoppedNodeWouldCompleteTheSi
 }
 
 // The stopped voter would ask only the silent primary and the witness for its promise.
-TEST(RecoveryFenceScenario, VoterThatStartsWithoutEtcdDoesNotRejoinTheSilentPrimary) {
+TEST(RecoveryFenceScenario, RecoveryIsRefusedWhileAStoppedVoterCouldRejoinTheSilentPrimary) {
   FenceScenario scenario("the witness is cut off from etcd", 5);
   SimulatedNode& voter = *scenario.replicas[0];
   SimulatedNode& witness = *scenario.replicas[1];
@@ -268,11 +320,7 @@ TEST(RecoveryFenceScenario, VoterThatStartsWithoutEtcdDoesNotRejoinTheSilentPrim
   voter.Crash();
   scenario.InjectFault(FaultKind::kEtcdUnreachable, witness, 1min);
   scenario.CutOff({scenario.primary});
-  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(witness));
-  scenario.simulation().network().HealLinks();
-  scenario.CutOff({scenario.primary, &voter, &witness});
-  voter.Start();
-  scenario.ExpectFirstPrimaryRefusesWrites();
+  scenario.ExpectRecoveryIsRefused(witness);
 }
 
 // A copy that its process reopens keeps its promise, so it asks neither etcd nor the survivor.
@@ -292,7 +340,7 @@ TEST(RecoveryFenceScenario, VoterThatReopensWithoutEtcdDoesNotRejoinTheSilentPri
   scenario.BlockLinks(voter, survivor);
   scenario.metadata().SetAvailable(true);
   scenario.RunFor(3s);
-  ASSERT_NO_FATAL_FAILURE(scenario.RecoverFrom(survivor));
+  ASSERT_NO_FATAL_FAILURE(scenario.RecoverOnceInformed(survivor, voter));
   scenario.UnblockLinks(*scenario.primary, voter);
   scenario.ExpectFirstPrimaryRefusesWrites();
 }

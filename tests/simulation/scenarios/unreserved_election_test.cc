@@ -264,7 +264,14 @@ TEST(UnreservedElectionScenario, RecoveryOfTheFirstPrimaryStopsItsUnknownSuccess
   // The recovery abandons what the successor has committed.
   for (SimulatedNode& node : scenario.nodes()) node.machine().SetTurnObserver([] {});
   scenario.RunFor(3s);
+  const Endpoint seed = survivor.GetSeedEndpoint();
+  EXPECT_THAT(scenario.CallEndpoint(seed, {"PINKV", "recover-shard", "0"}),
+              HasSubstr("enough to keep serving"));
+  // After this wrong declaration, only the end of its lease stops the successor.
+  scenario.CallEndpoint(seed, {"PINKV", "disk-lost", successor.name()});
+  scenario.RunFor(100ms);
   EXPECT_THAT(scenario.RecoverShard(kShard, &survivor), HasSubstr("are lost"));
+  scenario.RunFor(35s);
   EXPECT_NE(scenario.CallEndpoint(endpoint, {"SET", "cart", "abandoned"}), kOk);
   EXPECT_GT(scenario.GetShard(kShard).recovery_epoch, scenario.GetEpoch(successor));
 
