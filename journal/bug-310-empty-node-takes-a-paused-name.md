@@ -20,8 +20,9 @@ Otherwise the node exits, unless no shard lists any, or all are declared lost.
 | Accept any directory that is bound to the cluster | The name's previous disk is bound too, and has none of the current copies. It would supersede them like an empty one. |
 | Refuse an empty directory at the same address too | Binding the port shows that the old process is gone, and replacing a disk in place is the ordinary repair. It would need an operator each time. |
 
-The last row leaves a gap: a node whose volume is not mounted starts empty at its old address. That
-counts as a lost disk, as the guarantees say.
+The last row left a gap: a node whose volume was not mounted started empty at its old address, and
+counted as a lost disk. [Bug 397](bug-397-empty-mount-point-counts-as-lost-disk.md) closed it without
+an operator for the ordinary repair.
 
 ## The declaration
 

@@ -92,6 +92,12 @@ def test_replicas_that_missed_their_replacement_serve_no_outdated_value(cluster,
             else:
                 cluster.start_node(name)
         cluster.start_node(primary)
+        if not is_paused:  # Two restarted replicas cannot vouch for the wiped primary's writes.
+            command = ("drain-node", primary, "--disk-lost", "--seed", get_seed(cluster, primary))
+            wait_until(
+                lambda: cluster.build.run_pinkv(*command, check=False).returncode == 0,
+                "the node reports its missing copy",
+            )
         assert wait_until(lambda: try_command(cluster, replicas, "GET", "cart"), "a read") == b"old"
 
 

@@ -1,7 +1,8 @@
-"""Nodes whose standard streams or name resolution fail."""
+"""Nodes whose standard streams, data directory or name resolution fail."""
 
 import fcntl
 import os
+import shutil
 import signal
 import socket
 import socketserver
@@ -47,6 +48,15 @@ def fetch_health(port):
             return error.read().decode()
     except OSError:
         return ""
+
+
+def test_node_exits_once_its_data_directory_is_replaced(build, tmp_path):
+    with run_node(build, tmp_path, stderr=subprocess.PIPE, text=True) as (process, port):
+        wait_until(lambda: fetch_health(port), "the node has opened its directory")
+        hidden_directory = (tmp_path / "extra").rename(tmp_path / "hidden")
+        shutil.copytree(hidden_directory, tmp_path / "extra")
+        assert process.wait(60) == 1
+        assert "no longer the directory that the node has locked" in process.stderr.read()
 
 
 def test_node_answers_and_exits_while_standard_error_is_blocked(build, tmp_path):

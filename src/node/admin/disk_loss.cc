@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "cluster/membership/seal_rule.h"
 #include "node/admin/node_report.h"
 
 namespace pinkv {
@@ -25,15 +26,20 @@ Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name)
                         kVersion05FormatLevel, name);
   }
   auto [node, revision] = view.nodes.at(name);
-  if (co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials())) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "node {} is running at {}, so its disk is not lost; drain it without "
-                        "--disk-lost, or stop it first",
-                        name, node.seed_endpoint.ToString());
+  const std::vector<CopyId> declared_copies = node.lost_copies;
+  if (const auto report = co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials())) {
+    node.lost_copies = ListMissingCopies(view, name, report->conditions);
+    if (node.lost_copies.empty()) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          "node {} is running at {}, so its disk is not lost; drain it without "
+                          "--disk-lost, or stop it first",
+                          name, node.seed_endpoint.ToString());
+    }
+  } else {
+    for (const auto& [shard, copy] : ListExpectedCopies(view, node))
+      node.lost_copies.push_back(copy);
   }
-  const auto copies = ListExpectedCopies(view, node);
-  if (copies.empty()) co_return node.lost_copies.size();
-  for (const auto& [shard, copy] : copies) node.lost_copies.push_back(copy);
+  if (node.lost_copies == declared_copies) co_return node.lost_copies.size();
   CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, node, revision));
   LogWarning("an operator has declared the disk of node {} lost, with {} copies", name,
              node.lost_copies.size());
@@ -41,6 +47,27 @@ Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name)
 }
 
 }  // namespace
+
+const Member* FindCurrentVoter(const ShardRecord& shard, std::string_view node) {
+  const auto voter = std::ranges::find_if(shard.members, [&](const Member& member) {
+    return member.is_voter && member.node == node && !IsSuperseded(shard, member);
+  });
+  return voter == shard.members.end() ? nullptr : &*voter;
+}
+
+std::vector<CopyId> ListMissingCopies(const ClusterView& view, std::string_view node,
+                                      const std::vector<ConditionReport>& conditions) {
+  std::vector<CopyId> copies;
+  for (const ConditionReport& condition : conditions) {
+    if (condition.name != kMissingCopyCondition || !condition.shard ||
+        !view.shards.contains(*condition.shard)) {
+      continue;
+    }
+    const Member* voter = FindCurrentVoter(view.shards.at(*condition.shard).record, node);
+    if (voter != nullptr) copies.push_back(voter->copy);
+  }
+  return copies;
+}
 
 std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& view,
                                                            const NodeRecord& node) {

@@ -5,15 +5,27 @@
 //
 // Invariants:
 //   - NodeRecord::lost_copies names copies and not the node, so it never applies to a later disk.
-//   - A process that holds the name clears it: before it opens a copy, and whenever it sees it.
+//   - A process that holds the name clears it before it opens a copy. Whenever it sees it later, it
+//     keeps only the copies that it reports as missing.
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "node/loops/node_loop.h"
 
 namespace pinkv {
+
+// A running node raises it for each shard whose voter it lacks. See supervision/missing_voter.h.
+inline constexpr std::string_view kMissingCopyCondition = "copy_missing";
+
+// The voter on `node` that no other member supersedes, or null.
+const Member* FindCurrentVoter(const ShardRecord& shard, std::string_view node);
+
+// The voters on `node` that its `conditions` report as missing.
+std::vector<CopyId> ListMissingCopies(const ClusterView& view, std::string_view node,
+                                      const std::vector<ConditionReport>& conditions);
 
 // The id of the learner that supersedes the lost voter `copy`, and never exists. A copy's id is
 // odd.
@@ -23,8 +35,9 @@ inline CopyId GetPlaceholderId(CopyId copy) { return {copy.value - 1}; }
 std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& view,
                                                            const NodeRecord& node);
 
-// Declares every copy lost that a shard lists on `name`, and returns their number. Fails if the
-// node answers, or before format level 5. It may be repeated.
+// Declares every copy lost that a shard lists on `name`, and returns their number. If the node
+// answers, it declares only its missing copies, and fails if there is none. It also fails before
+// format level 5. It may be repeated.
 Task<Result<size_t>> DeclareDiskLost(NodeLoop& loop, std::string name);
 
 }  // namespace pinkv

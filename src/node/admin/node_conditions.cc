@@ -6,6 +6,7 @@
 #include "base/debounced_condition.h"
 #include "cluster/membership/timeouts.h"
 #include "cluster/placement/copy_moves.h"
+#include "node/admin/disk_loss.h"
 #include "node/admin/node_report.h"
 #include "node/admin/secret_proof.h"
 #include "node/loops/node_loop.h"
@@ -128,7 +129,11 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   NodeRecord record = stored.record;
   // Another process has taken over the name.
   if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
-  record.lost_copies.clear();  // The node was only paused or cut off.
+  // For any other copy, the node was only paused or cut off.
+  const std::vector<CopyId> missing_copies =
+      ListMissingCopies(*loop.cluster.view(), record.name, node.conditions.ListRaised());
+  std::erase_if(record.lost_copies,
+                [&](CopyId copy) { return std::ranges::count(missing_copies, copy) == 0; });
   record.stop_id = 0;
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;

@@ -86,6 +86,17 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
   store.context().is_format_level_5_enabled = true;
 }
 
+// A log that version 0.5 has written last has no marker.
+Status CheckStoppedLogExists(const Store& store, const CopyOptions& options) {
+  if (!options.resumed || store.log().end().address >= options.resumed->state.durable_address ||
+      !store.log().ListRecoverySegments({}).empty()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kCorruption,
+                   "the files *.log of {} are missing; they ended at address {}",
+                   options.store.directory, options.resumed->state.durable_address);
+}
+
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
 Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& options) {
   Runtime& runtime = loop.runtime;
@@ -110,6 +121,9 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   CO_ASSIGN_OR_RETURN(const auto store, co_await Store::Open(runtime, node.scheduler,
                                                              node.disk_space, store_options));
   repair.set_startup_fetcher(nullptr);
+  // Store::Open creates an empty store if the directory has vanished since the supervisor's check.
+  CO_RETURN_IF_ERROR(co_await DataDirectory::CheckIdentityExists(runtime, options.store.directory));
+  CO_RETURN_IF_ERROR(CheckStoppedLogExists(*store, options));
   store->context().files.set_writes_salted_files(true);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));

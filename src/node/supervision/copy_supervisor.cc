@@ -11,6 +11,7 @@
 #include "cluster/metadata/record_access.h"
 #include "node/supervision/listen_retry.h"
 #include "node/supervision/memory_budget.h"
+#include "node/supervision/missing_voter.h"
 #include "tools/salvage/salvage.h"
 
 namespace pinkv {
@@ -82,9 +83,11 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
       ports_(loop, contents.copies),
       probe_listener_scope_(loop.runtime),
       scope_(loop.runtime) {
+  for (const CopyDirectory& copy : contents.retained_copies) known_copies_.insert(copy.id);
   for (const auto& [shard, identity] : contents.copies) {
     loop_.node.disk_space.lease_budget().ExpectCopy(directory_.GetCopyPath(identity));
     HostedCopy& copy = StartCopy(identity, /*is_saved=*/identity.client_port != 0);
+    copy.has_directory = true;
     const auto stopped = std::ranges::find(last_stop.copies, identity.id, &StoppedCopy::id);
     if (stopped != last_stop.copies.end()) {
       copy.resumed = {last_stop.id, last_stop.replaced_revision, *stopped};
@@ -127,6 +130,7 @@ void CopySupervisor::StartMissingCopy(const ShardRecord& shard, const PlacementR
 
 CopySupervisor::HostedCopy& CopySupervisor::StartCopy(CopyIdentity identity, bool is_saved) {
   const size_t loop_index = SelectLoop();
+  known_copies_.insert(identity.id);
   HostedCopy& copy = copies_[identity.shard] = {
       .identity = identity, .loop_index = loop_index, .is_saved = is_saved};
   loop_.closed_copy_details[identity.shard] = "recovering its data from disk";
@@ -168,6 +172,7 @@ Task<> CopySupervisor::SuperviseCopy(HostedCopy& copy) {
   while (true) {
     const MonotonicTime start_time = loop_.runtime.Now();
     const Result<CopyExit> exit = co_await RunCopyOnce(copy);
+    if (!co_await CheckDirectories(copy)) co_return;
     if (exit) {
       const bool is_outdated = *exit != CopyExit::kRemoved;
       detail = is_outdated ? "needs a full sync" : "removed from the shard";
@@ -351,15 +356,35 @@ Task<Status> CopySupervisor::AssignPorts(HostedCopy& copy) {
   if (copy.source_path) {
     CO_RETURN_IF_ERROR(co_await directory_.InstallCopy(*copy.source_path, copy.identity));
     copy.source_path.reset();
+    copy.has_directory = true;
     loop_.runtime.ReachProbe("node.copy_reinstalled");
   }
   CO_RETURN_IF_ERROR(co_await directory_.SaveCopy(copy.identity));
-  copy.is_saved = true;
+  copy.is_saved = copy.has_directory = true;
   loop_.runtime.ReachProbe("node.copy_saved");
   co_return {};
 }
 
+// A restart applies the rules for missing and emptied directories, and locks the directory again.
+Task<Status> CopySupervisor::CheckDirectories(const HostedCopy& copy) {
+  const Status status = co_await DataDirectory::CheckIdentityExists(
+      loop_.runtime, copy.has_directory ? directory_.GetCopyPath(copy.identity)
+                                        : loop_.node.options.data_directory);
+  if (!status) fatal_error_ = status.error();
+  co_return status;
+}
+
 Task<Result<CopyExit>> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
+  const ShardId shard = copy.identity.shard;
+  if (const Member* voter = FindMissingVoter(loop_, shard, known_copies_)) {
+    // An earlier copy waits as a retained one, so that `pinkv recover-shard` finds it.
+    if (copy.has_directory) co_return CopyExit::kRemoved;
+    const CopyId missing_copy = voter->copy;
+    co_await WaitUntilMissingVoterIsReplaceable(loop_, shard, known_copies_);
+    known_copies_.insert(missing_copy);
+    loop_.closed_copy_details[shard] = "recovering its data from disk";
+  }
+  CO_RETURN_IF_ERROR(co_await CheckDirectories(copy));
   if (copy.needs_salvage) CO_RETURN_IF_ERROR(co_await SalvageRetainedCopies(copy));
   CO_RETURN_IF_ERROR(co_await AssignPorts(copy));
   const NodeOptions& node = loop_.node.options;

@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A copy's id and ports are durable before it opens, and a damaged copy's id is never reused.
+//   - No copy opens in a directory that has vanished, or supersedes a voter that is only missing.
 //   - Only media damage and persistent I/O errors make the node rebuild a voter.
 #pragma once
 
@@ -27,7 +28,7 @@ class CopySupervisor {
                  const DataDirectoryContents& contents, const StopRecord& last_stop);
 
   // Creates a copy for each placement that names this node. Returns only if a copy has a format
-  // that this version cannot read.
+  // that this version cannot read, or if a directory has vanished.
   Task<Error> Run();
 
  private:
@@ -35,6 +36,7 @@ class CopySupervisor {
     CopyIdentity identity;
     size_t loop_index = 0;
     bool is_saved = false;
+    bool has_directory = false;  // A live one, with an identity file.
     // Where its files are until they are installed in its directory.
     std::optional<std::string> source_path;
     bool needs_salvage = false;
@@ -50,6 +52,8 @@ class CopySupervisor {
   void UpdateProbeListener();
 
   Task<> SuperviseCopy(HostedCopy& copy);
+  // Sets `fatal_error_` if the directory of the node or of `copy` has vanished.
+  Task<Status> CheckDirectories(const HostedCopy& copy);
   Task<Result<CopyExit>> RunCopyOnce(HostedCopy& copy);
   Task<Status> SalvageRetainedCopies(HostedCopy& copy);
   Task<Status> AssignPorts(HostedCopy& copy);
@@ -69,6 +73,8 @@ class CopySupervisor {
   DiskTester disk_;
   PortAllocator ports_;
   std::map<ShardId, HostedCopy> copies_;
+  // Those that the data directory has had since the start, and those that were given up.
+  std::set<CopyId> known_copies_;
   // Each is rebuilt once, so that a bug does not fill the disk with damaged copies.
   std::set<ShardId> inconsistent_shards_;
   std::optional<Error> fatal_error_;

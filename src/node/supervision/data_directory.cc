@@ -64,6 +64,17 @@ Task<Status> DataDirectory::BindToCluster(uint64_t cluster_id) {
   co_return {};
 }
 
+// Any other error shows in the copy's own files, or is repaired by the scrubber.
+Task<Status> DataDirectory::CheckIdentityExists(Runtime& runtime, std::string path) {
+  const auto file = co_await runtime.file_system().OpenFile(
+      fmt::format("{}/{}", path, kIdentityFileName), OpenMode::kReadOnly);
+  if (file || file.error().code != ErrorCode::kNotFound) co_return {};
+  co_return MakeError(ErrorCode::kNotFound,
+                      "the identity file of {} has vanished while the node was running; check that "
+                      "its volume is mounted, and restart the node",
+                      path);
+}
+
 Task<> DataDirectory::ScrubCopyIdentity(Runtime& runtime, std::string copy_path,
                                         std::string node_name, uint64_t cluster_id,
                                         CopyIdentity copy, Duration interval) {

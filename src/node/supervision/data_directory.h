@@ -60,6 +60,9 @@ class DataDirectory {
   // Durably makes the closed copy in `source_path` the live directory of `copy`.
   Task<Status> InstallCopy(std::string source_path, CopyIdentity copy);
 
+  // Fails with kNotFound if `path`, the directory of the node or of a copy, has no identity file.
+  static Task<Status> CheckIdentityExists(Runtime& runtime, std::string path);
+
   // Never returns. Once per `interval`, rewrites the identity file in `copy_path` if it is damaged.
   static Task<> ScrubCopyIdentity(Runtime& runtime, std::string copy_path, std::string node_name,
                                   uint64_t cluster_id, CopyIdentity copy, Duration interval);

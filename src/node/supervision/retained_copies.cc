@@ -9,6 +9,7 @@
 #include "cluster/metadata/json.h"
 #include "node/admin/admin_client.h"
 #include "storage/files/file_removal.h"
+#include "storage/log/log_marker.h"
 
 namespace pinkv {
 namespace {
@@ -21,10 +22,11 @@ constexpr Duration kBlockedWarningDelay = 5s;
 constexpr Duration kVerifyingWarningDelay = 6h;
 constexpr size_t kMinVerifiedVoterCount = 2;
 
+// If only the log is deleted, `pinkv recover-shard` still needs the manifest.
 bool HasData(const std::vector<DirectoryEntry>& files) {
   return std::ranges::any_of(files, [](const DirectoryEntry& file) {
     return file.name.ends_with(".log") || file.name.ends_with(".values") ||
-           file.name.ends_with(".range");
+           file.name.ends_with(".range") || IsLogMarker(file.name);
   });
 }
 

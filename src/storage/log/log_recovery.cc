@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/logging.h"
+#include "storage/log/log_marker.h"
 
 namespace pinkv {
 namespace {
@@ -119,7 +120,10 @@ Task<Result<RecoveredLog>> RecoverLog(FileRegistry& files, uint64_t log_id, LogO
   const LogAddress cut = origin.position.address;
   RecoveredLog log{.end = std::move(origin)};
   CO_ASSIGN_OR_RETURN(log.segments, co_await FindSegmentChain(files, log_id));
-  if (log.segments.empty()) co_return log;
+  if (log.segments.empty()) {
+    CO_RETURN_IF_ERROR(co_await CheckLogIsUnstarted(files, log_id));
+    co_return log;
+  }
 
   LogSegment& newest = *log.segments.back();
   CO_RETURN_IF_ERROR(co_await SyncLastWrite(files, *newest.data_file()));

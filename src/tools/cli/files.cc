@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -115,6 +116,14 @@ Result<FileDescriptor> LockPath(const std::string& path, Duration timeout) {
     std::this_thread::sleep_for(kLockPollInterval);
   }
   return descriptor;
+}
+
+bool IsPathReplaced(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat opened{};
+  struct stat named{};
+  if (stat(path.c_str(), &named) != 0) return errno == ENOENT;
+  return fstat(descriptor.get(), &opened) == 0 &&
+         (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino);
 }
 
 Status WaitForWritesOfExitedProcesses(const std::string& directory, Duration timeout) {

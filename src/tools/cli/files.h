@@ -32,6 +32,10 @@ Status WriteTextFile(const std::string& path, std::string_view text);
 // kConflict if another process still holds the lock after `timeout`.
 Result<FileDescriptor> LockPath(const std::string& path, Duration timeout);
 
+// Whether `path` no longer names the file or directory that `descriptor` has open. False if an I/O
+// error leaves that unknown.
+bool IsPathReplaced(const FileDescriptor& descriptor, const std::string& path);
+
 // The kernel completes a killed process's io_uring writes after it has released that process's lock
 // on `directory`. This waits until no file below `directory` has such a write, at most `timeout`
 // for each file.

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <csignal>
 #include <ctime>
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -63,15 +64,31 @@ sigset_t BlockSignals(std::initializer_list<int> numbers) {
   return signals;
 }
 
+// The open files of the copies would be on one volume, and their new files on another. An orderly
+// stop would write its record to the wrong one.
+void ExitIfDirectoryIsReplaced(const FileDescriptor& lock, const std::string& data_directory) {
+  if (!IsPathReplaced(lock, data_directory)) return;
+  LogError(
+      "{} is no longer the directory that the node has locked: a volume was mounted or "
+      "unmounted there, or it was moved or deleted. The node exits",
+      data_directory);
+  FlushStandardError();
+  _exit(EXIT_FAILURE);
+}
+
 // A thread of its own, so that a slow file system delays neither a request nor a handover.
-std::jthread StartReloadThread(SettingsReloader& reloader, ConditionScope conditions) {
-  return std::jthread([&reloader, conditions](const std::stop_token& stop) {
+std::jthread StartReloadThread(SettingsReloader& reloader, ConditionScope conditions,
+                               std::function<void()> check_data_directory) {
+  return std::jthread([&reloader, conditions,
+                       check_data_directory =
+                           std::move(check_data_directory)](const std::stop_token& stop) {
     const pthread_t thread = pthread_self();
     pthread_setname_np(thread, "pinkv-reload");
     const sigset_t signals = BlockSignals({SIGHUP});
     const std::stop_callback interrupt_wait(stop, [thread] { pthread_kill(thread, SIGHUP); });
     DebouncedCondition log_blocked(conditions, "log_blocked", Severity::kWarning);
     while (true) {
+      check_data_directory();
       log_blocked.AddSample(MonotonicTime::clock::now(), CheckStandardError());
       reloader.CheckCertificateExpiry(std::chrono::system_clock::now().time_since_epoch() / 1ms);
       const int signal = sigtimedwait(&signals, nullptr, &kReloadPollInterval);
@@ -268,7 +285,9 @@ Status StartAndRunNode(const NodeFlags& flags) {
       });
   SettingsReloader reloader(flags, configuration, std::move(files), CreateSettingHandlers(node),
                             node.GetConditionScope());
-  const std::jthread reload_thread = StartReloadThread(reloader, node.GetConditionScope());
+  const std::jthread reload_thread = StartReloadThread(reloader, node.GetConditionScope(), [&] {
+    ExitIfDirectoryIsReplaced(lock, options.data_directory);
+  });
   RETURN_IF_ERROR(RunThreads(node, *loops, thread_count, stop_signals, options.memory_bytes));
   LogInfo("node {} stopped", options.name);
   return {};

@@ -4,6 +4,7 @@
 
 #include "base/serialization.h"
 #include "runtime/async/state_file.h"
+#include "storage/log/log_marker.h"
 #include "storage/log/log_segment.h"
 #include "storage/store/stored_imports.h"
 #include "tools/salvage/directory_recovery.h"
@@ -127,6 +128,7 @@ Task<bool> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVi
     if (gap_offset) *gap_offset -= std::min(*gap_offset, count);
   };
   bool may_continue = false;  // After the last intact block.
+  bool has_intact_block = false;
   for (const FileRef& file : std::span(files).subspan(first_index)) {
     const LogSegment segment(file, log_id, {});
     const uint64_t size = file->file().size();
@@ -134,6 +136,7 @@ Task<bool> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVi
         segment.AppendIntactPayloads(co_await ReadAvailableBytes(*file, 0, size, report), bytes);
     if (!blocks.status) report.AddReadError(blocks.status.error());
     if (blocks.gap_offset) gap_offset = blocks.gap_offset;
+    has_intact_block |= blocks.end_offset > 0;
     if (blocks.is_sealed) {
       may_continue = true;
     } else if (blocks.end_offset > 0) {
@@ -142,6 +145,12 @@ Task<bool> VisitIntactBatches(const SourceCopy& source, LogAddress from, BatchVi
     // A damaged block may have held some of the bytes before the boundary.
     if (const uint64_t count = std::exchange(skipped_bytes, 0); blocks.status) discard_bytes(count);
     discard_bytes(ExtractBatches(bytes, /*is_final=*/file == files.back(), visit_later));
+  }
+  if (!has_intact_block && source.has_checkpoint()) {
+    if (const Status status = co_await CheckLogIsUnstarted(*source.registry, log_id); !status) {
+      report.AddReadError(status.error());
+      co_return true;
+    }
   }
   co_return gap_offset || may_continue || (source.has_checkpoint() && end && *end < from);
 }

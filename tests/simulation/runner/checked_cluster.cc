@@ -42,9 +42,12 @@ void CheckedCluster::StopClients() {
 
 void CheckedCluster::HealAndCheckConvergence() {
   faults_.HealPermanently();
+  TaskScope operator_scope(client_machine());
+  operator_scope.Spawn(DeclareMissingDisksLost(*this));
   StopClients();
   WaitUntil("no fault has a delayed effect", [&] { return !faults_.HasDelayedEffects(); });
   WaitUntilSettled();
+  operator_scope.CancelAll();
   WaitUntil("the routing map matches the logs", [&] { return DoRoutesMatchLogs(); });
   clients_.Spawn(key_workload_.ReadAllKeys());
   clients_.Spawn(prefix_workload_.ReadAndWriteAllSlots());

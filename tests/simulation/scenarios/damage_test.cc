@@ -351,8 +351,9 @@ TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
       node.Crash();
       node.disk().Wipe();
       node.Start();
+      scenario.RunFor(5s);
+      scenario.RunAdminCommand({"disk-lost", node.name()});
     }
-    scenario.RunFor(5s);
     lagging.Start();
     scenario.RunFor(60s);
     EXPECT_EQ(scenario.GetProbeCount("repair.range_lost") > 0, is_outdated);
@@ -386,6 +387,7 @@ TEST(DamageScenario, RetainedCopySuppliesTheIntactEntriesOfItsDamagedBlock) {
   nodes[1]->disk().Wipe();
   nodes[1]->Start();
   scenario.RunFor(5s);
+  scenario.RunAdminCommand({"disk-lost", nodes[1]->name()});
   nodes[2]->Start();
   scenario.RunFor(60s);
   EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);

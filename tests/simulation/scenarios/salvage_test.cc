@@ -153,7 +153,7 @@ TEST(SalvageScenario, CopiesWithDifferentDamageYieldEverything) {
   const SalvageReport report = scenario.Salvage(3);
   EXPECT_THAT(report.losses, IsEmpty());
   EXPECT_EQ(report.key_count, scenario.kKeyCount + 4);
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
 }
@@ -181,7 +181,7 @@ TEST(SalvageScenario, AppliesTheRangeTombstonesOfRunsAndOfTheLog) {
   });
   EXPECT_EQ(scenario.GetProbeCount("range.tombstone_applied"), 6);
   EXPECT_THAT(scenario.Salvage(1).losses, IsEmpty());
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_EQ(scenario.CallPrimary({"ZRANGE", "board", "0", "-1", "WITHSCORES"}), expected);
   EXPECT_EQ(scenario.CallPrimary({"ZCARD", "board"}), "2802");
 }
@@ -194,7 +194,7 @@ TEST(SalvageScenario, RebuildsABlockThatIsDamagedInEveryCopy) {
     offset += 203;
   }
   EXPECT_THAT(scenario.Salvage(3).losses, IsEmpty());
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   scenario.ExpectData();
   scenario.ExpectLoggedChanges();
 }
@@ -214,7 +214,7 @@ TEST(SalvageScenario, ReportsTheMembersThatTheShardHadLostAndWritesNoFiller) {
     ASSERT_GT(open.GetProbeCount("repair.range_lost"), 0);
   });
   EXPECT_THAT(scenario.Salvage(3).losses, ElementsAre(HasSubstr("some may be missing")));
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"ZRANGE", "scores", "0", "-1"}), HasSubstr(kLossError));
   scenario.AcceptGuesses();
   EXPECT_LT(std::stoi(scenario.CallPrimary({"ZCARD", "scores"})), scenario.kMemberCount);
@@ -240,7 +240,7 @@ TEST(SalvageScenario, IncompleteCollectionKeepsItsCountAndItsOtherMembers) {
   SalvageScenario scenario("lost interval");
   for (const uint64_t block_index : {0, 3}) DamageMembers(scenario.nodes().front(), block_index);
   EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("some may be missing")));
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   const int lost_count = CountLostScores(scenario);
   EXPECT_THAT(lost_count, testing::AllOf(testing::Gt(0), testing::Lt(scenario.kMemberCount / 5)));
   for (const bool is_restored : {false, true}) {
@@ -282,7 +282,7 @@ TEST(SalvageScenario, CombinesTheKeysOfOneCopyWithTheMembersOfAnother) {
       RemoveFiles(other, ".range");
       if (is_segment_unreadable) other.FailReads(std::ranges::max(ListFiles(other, ".values")));
       EXPECT_EQ(scenario.Salvage(2).losses.size(), size_t{is_segment_unreadable});
-      scenario.Recover("its copy on n0");
+      scenario.Recover("its retained copy on n0");
       if (is_segment_unreadable) scenario.AcceptGuesses();
       scenario.ExpectData();
       EXPECT_EQ(scenario.CallPrimary({"STRLEN", "paged"}), "50000");
@@ -306,7 +306,7 @@ TEST(SalvageScenario, EarlierCollectionKeepsTheMembersThatANewerCopyHasDropped) 
   scenario.nodes()[1].disk().RestoreSnapshot(outdated.value());
   DamageText(scenario.nodes()[0], ".values", "the replacement");
   EXPECT_THAT(scenario.Salvage(2).losses, ElementsAre(HasSubstr("may have an earlier value")));
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"GET", "replaced"}), HasSubstr(kLossError));
   scenario.AcceptGuesses();
   EXPECT_EQ(scenario.CallPrimary({"ZCARD", "replaced"}), "1000");
@@ -348,7 +348,7 @@ TEST(SalvageScenario, AnotherCopyReplacesTheRecordOfALostWrite) {
       }
       ASSERT_GT(replaced_count, 0);
       EXPECT_THAT(scenario.Salvage(2).losses, IsEmpty());
-      scenario.Recover("its copy on n0");
+      scenario.Recover("its retained copy on n0");
       scenario.ExpectData();
     }
   }
@@ -361,7 +361,7 @@ TEST(SalvageScenario, AnotherCopyReplacesUnreadableFiles) {
       SimulatedNode& node = scenario.nodes()[damaged_index];
       for (const std::string& path : ListFiles(node, suffix)) node.FailReads(path);
       EXPECT_THAT(scenario.Salvage(2).losses, IsEmpty());
-      scenario.Recover("its copy on n0");
+      scenario.Recover("its retained copy on n0");
       scenario.ExpectData();
       scenario.ExpectLoggedChanges();
     }
@@ -383,7 +383,7 @@ TEST(SalvageScenario, ReportsEachLossOfASingleCopyAndKeepsTheRest) {
   EXPECT_THAT(report.read_errors,
               testing::UnorderedElementsAre(HasSubstr(".log"), HasSubstr(".values")));
   EXPECT_EQ(report.lost_slots, SlotSet::All());
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"EXISTS", "first"}), HasSubstr(kLossError));
   scenario.RunAdminCommand({"accept-loss", "0-16383"});
   EXPECT_EQ(scenario.CallPrimary({"EXISTS", "first"}), "0");
@@ -412,7 +412,7 @@ TEST(SalvageScenario, UnreadableEndOfTheLogIsALossUnlessAnotherCopyHasIt) {
     const SalvageReport report = scenario.Salvage(copy_count);
     // StateMonitor allows no log that ends before an applied address.
     if (copy_count == 1) node.machine().SetTurnObserver([] {});
-    scenario.Recover("its copy on n0");
+    scenario.Recover("its retained copy on n0");
     if (copy_count == 1) {
       EXPECT_THAT(report.losses, ElementsAre(HasSubstr("the writes after log address")));
       EXPECT_THAT(scenario.CallPrimary({"INCR", "last"}), HasSubstr(kLossError));
@@ -434,7 +434,7 @@ TEST(SalvageScenario, KeyThatALogGapMayHaveDeletedFailsEveryQuestionAboutIt) {
   });
   DamageText(scenario.nodes().front(), ".log", "deletion in the gap");
   scenario.Salvage(1);
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   scenario.RunAdminCommand({"accept-loss", "0-16383"});
   const auto call_shard = [&](const std::vector<std::string>& command) {
     return scenario.CallCopy(scenario.GetPrimaryNode(kShard), kShard, command);
@@ -497,7 +497,7 @@ TEST(SalvageScenario, KeepsTheDeadlinesOfFields) {
         }
       });
   EXPECT_THAT(scenario.Salvage(1).losses, testing::IsEmpty());
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   for (const int field_count : kFieldCounts) {
     const std::string key = make_key(field_count);
     EXPECT_EQ(scenario.CallPrimary({"HLEN", key}), std::to_string(field_count - 1));
@@ -528,7 +528,7 @@ TEST(SalvageScenario, GuessesHaveNoKeySpacesThatDisagree) {
   });
   DamageText(scenario.nodes().front(), ".log", "value in the gap");
   scenario.Salvage(1);
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   scenario.AcceptGuesses();
   EXPECT_THAT(scenario.CallPrimary({"XACK", "{g}jobs", "workers", "1"}), HasSubstr(kLossError));
   scenario.RunFor(60s);
@@ -541,7 +541,7 @@ TEST(SalvageScenario, FindsTheRecordsOfAFileWithoutADirectory) {
   SalvageScenario scenario("no directory");
   DamageDirectories(scenario.nodes().front(), ".values");
   EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(0)}), HasSubstr(kLossError));
   scenario.AcceptGuesses();
   scenario.ExpectData();
@@ -575,7 +575,7 @@ TEST(SalvageScenario, KeepsTheCurrentRecordsBeforeALongerLostWrite) {
     }
   }
   scenario.Salvage(1);
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   scenario.AcceptGuesses();
   // The log has three keys, and the key of the sorted set may be in either part.
   const size_t string_count = scenario.kKeyCount - value_ends.size() + current_count + 3;
@@ -594,7 +594,7 @@ TEST(SalvageScenario, FlippedBitInAFooterOrADirectoryLosesNothing) {
       }
     }
     ASSERT_THAT(scenario.Salvage(1).losses, IsEmpty());
-    scenario.Recover("its copy on n0");
+    scenario.Recover("its retained copy on n0");
     scenario.ExpectData();
     scenario.ExpectLoggedChanges();
   }
@@ -613,7 +613,7 @@ TEST(SalvageScenario, RejectsADirectoryWithTwoFlippedBitsAndFindsItsRecords) {
     }
   }
   EXPECT_THAT(scenario.Salvage(1).losses, ElementsAre(HasSubstr("the whole index of slots")));
-  scenario.Recover("its copy on n0");
+  scenario.Recover("its retained copy on n0");
   EXPECT_THAT(scenario.CallPrimary({"GET", scenario.MakeKeyName(0)}), HasSubstr(kLossError));
   scenario.AcceptGuesses();
   scenario.ExpectData();
@@ -760,7 +760,7 @@ TEST(SalvageScenario, EveryKeyIsCurrentOrAnErrorAfterRandomDamage) {
       if (scenario.random().DrawBool(0.2)) DamageText(node, ".log", "first logged");
     }
     const SalvageReport report = scenario.Salvage(copy_count);
-    scenario.Recover("its copy on n0");
+    scenario.Recover("its retained copy on n0");
     if (run == 0) expected = read_all(scenario);
     for (const bool is_accepted : {false, true}) {
       if (is_accepted) scenario.RunAdminCommand({"accept-loss", "0-16383"});

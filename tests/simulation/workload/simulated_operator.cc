@@ -7,6 +7,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kDeclarationInterval = 20s;
 // Bounds the cost of a seed.
 constexpr size_t kMaxSimulatedShardCount = 4;
 
@@ -122,6 +123,18 @@ Task<> RunOperator(Traffic& traffic, OperatorOptions options, TaskScope& request
       cancellations.Spawn(CancelNextOperation(traffic));
     } else {
       requests.Spawn(SendCommand(cluster, DrawCommand(traffic, action)));
+    }
+  }
+}
+
+// A node that runs refuses the declaration unless it reports a missing copy.
+Task<> DeclareMissingDisksLost(SimulatedCluster& cluster) {
+  while (true) {
+    co_await cluster.client_machine().Sleep(kDeclarationInterval);
+    for (const SimulatedNode& node : cluster.nodes()) {
+      if (node.disk().damage_count() == 0) continue;
+      (void)co_await CallAdminCommand(cluster.client_machine(), node.GetSeedEndpoint(),
+                                      {"disk-lost", node.name()}, kRequestTimeout);
     }
   }
 }

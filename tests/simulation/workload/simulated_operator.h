@@ -27,6 +27,10 @@ struct OperatorOptions {
 // Runs until it is cancelled. Requires at least one action. Unanswered requests stay in `requests`.
 Task<> RunOperator(Traffic& traffic, OperatorOptions options, TaskScope& requests);
 
+// Declares each disk lost that was wiped or rolled back, and whose node has long reported a missing
+// copy. Runs until it is cancelled.
+Task<> DeclareMissingDisksLost(SimulatedCluster& cluster);
+
 // Marks the oldest unfinished migration, if any, as cancelled in etcd.
 void CancelMigration(SimulatedCluster& cluster);
 

@@ -1,0 +1,269 @@
+// Volumes that are not mounted, logs that are deleted, and volumes that are all rolled back.
+#include <gmock/gmock.h>
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/metadata/json.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace pinkv {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr ShardId kShard{0};
+constexpr std::string_view kOk = R"("OK")";
+
+ClusterOptions MakeOptions(uint32_t shard_count) {
+  ClusterOptions options{.node_count = 3, .shard_count = shard_count};
+  options.node.checkpoint_interval = 1h;
+  return options;
+}
+
+std::vector<std::string> ListPaths(const SimulatedNode& node, std::string_view part) {
+  std::vector<std::string> paths;
+  for (const auto& [path, size] : node.disk().ListFiles()) {
+    if (path.contains(part)) paths.push_back(path);
+  }
+  return paths;
+}
+
+// The simulator's checks then treat the directory as damaged.
+void DeleteFiles(SimulatedNode& node, std::string_view part) {
+  for (const std::string& path : ListPaths(node, part)) {
+    node.FailReads(path);
+    const size_t separator = path.rfind('/');
+    const auto directory = node.disk().FindInode(path.substr(0, separator));
+    directory->Relink(path.substr(separator + 1), "", node.disk().FindInode(path));
+    directory->Sync(directory->change_count());
+  }
+}
+
+// As a lazy unmount does, it leaves the open files usable.
+void UnmountVolume(const SimulatedNode& node) {
+  const auto directory = node.disk().FindInode(node.options().data_directory);
+  while (!directory->entries().empty()) {
+    const auto entry = *directory->entries().begin();
+    directory->Relink(entry.first, "", entry.second);
+  }
+}
+
+class MissingDataScenario : public Scenario {
+ public:
+  explicit MissingDataScenario(std::string_view name, uint32_t shard_count = 1)
+      : Scenario(name, MakeOptions(shard_count)), primary(&GetPrimaryNode(kShard)) {
+    for (SimulatedNode& node : nodes()) {
+      if (&node != primary) replicas.push_back(&node);
+      node.machine().SetTurnObserver([] {});
+    }
+    EXPECT_EQ(CallPrimary({"SET", MakeKey("key"), "old"}), kOk);
+    RunFor(1s);
+  }
+
+  // Only the primary and the first replica get the new value, and all nodes are off afterwards.
+  void WriteToTwoCopies() {
+    replicas[1]->LosePower();
+    EXPECT_EQ(CallPrimary({"SET", MakeKey("key"), "new"}), kOk);
+    StopAllNodes();
+  }
+
+  void StopAllNodes() {
+    for (SimulatedNode& node : nodes()) {
+      if (node.is_running()) node.LosePower();
+    }
+  }
+
+  void StartAllNodes() {
+    for (SimulatedNode& node : nodes()) node.Start();
+  }
+
+  std::map<SimulatedNode*, DiskSnapshot> TakeSnapshots() {
+    std::map<SimulatedNode*, DiskSnapshot> snapshots;
+    for (SimulatedNode& node : nodes()) snapshots[&node] = node.disk().TakeSnapshot();
+    return snapshots;
+  }
+
+  void RestoreSnapshots(const std::map<SimulatedNode*, DiskSnapshot>& snapshots) {
+    StopAllNodes();
+    for (const auto& [node, snapshot] : snapshots) node->disk().RestoreSnapshot(snapshot);
+    StartAllNodes();
+  }
+
+  bool HasServingPrimary(ShardId shard) {
+    return std::ranges::any_of(nodes(), [&](const SimulatedNode& node) {
+      const ServedCopy* copy = node.FindCopy(shard);
+      return copy != nullptr && copy->replicator.role() == ServingRole::kPrimary;
+    });
+  }
+
+  // Returns the reply to PINKV STATUS.
+  std::string ExpectOutage(ShardId shard = kShard) {
+    EXPECT_FALSE(simulation().RunUntil([&] { return HasServingPrimary(shard); }, 20s));
+    std::string status = RunAdminCommand({"status"});
+    EXPECT_EQ(Json::parse(status).at("healthy"), false);
+    return status;
+  }
+
+  std::string ReadKeyOnceSettled() {
+    WaitUntilSettled();
+    return CallPrimary({"GET", MakeKey("key")});
+  }
+
+  SimulatedNode* primary;
+  std::vector<SimulatedNode*> replicas;
+};
+
+TEST(MissingDataScenario, CopyDoesNotReopenOnceItsVolumeHasVanished) {
+  MissingDataScenario scenario("unmounted under a running node");
+  SimulatedNode& node = *scenario.replicas[0];
+  const CopyId id = node.FindCopy(kShard)->id;
+  node.set_restarts(false);
+  UnmountVolume(node);
+  node.FindCopy(kShard)->store.context().report_failure({ErrorCode::kNotFound, "injected"});
+  scenario.RunFor(5s);
+  ASSERT_FALSE(node.is_running());
+  EXPECT_THAT(ListPaths(node, "shard-"), IsEmpty());
+
+  node.Start();
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("old")");
+  EXPECT_NE(node.FindCopy(kShard)->id, id);
+}
+
+TEST(MissingDataScenario, ShardWaitsForAVolumeThatIsMountedLate) {
+  MissingDataScenario scenario("empty mount point beside a rolled-back disk");
+  SimulatedNode& node = *scenario.replicas[0];
+  const DiskSnapshot old_disk = scenario.primary->disk().TakeSnapshot();
+  scenario.WriteToTwoCopies();
+  scenario.primary->disk().RestoreSnapshot(old_disk);
+  const DiskSnapshot volume = node.disk().TakeSnapshot();
+  node.disk().Wipe();
+  scenario.StartAllNodes();
+  EXPECT_THAT(scenario.ExpectOutage(), HasSubstr("copy_missing"));
+
+  node.Crash();
+  node.disk().RestoreSnapshot(volume);
+  node.Start();
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("new")");
+}
+
+// The mount point has the copy that the node made there during an earlier start.
+TEST(MissingDataScenario, EarlierCopyDoesNotSupersedeAVoterThatIsNotMounted) {
+  MissingDataScenario scenario("an earlier copy in the mount point");
+  SimulatedNode& node = *scenario.replicas[0];
+  node.Crash();
+  const DiskSnapshot mount_point = node.disk().TakeSnapshot();
+  node.disk().Wipe();
+  node.Start();
+  scenario.RunFor(3s);
+  scenario.WaitUntilSettled();
+  const DiskSnapshot old_disk = scenario.primary->disk().TakeSnapshot();
+  scenario.WriteToTwoCopies();
+  scenario.primary->disk().RestoreSnapshot(old_disk);
+  const DiskSnapshot volume = node.disk().TakeSnapshot();
+  node.disk().RestoreSnapshot(mount_point);
+  scenario.StartAllNodes();
+  EXPECT_THAT(scenario.ExpectOutage(), HasSubstr("copy_missing"));
+
+  node.Crash();
+  node.disk().RestoreSnapshot(volume);
+  node.Start();
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("new")");
+}
+
+TEST(MissingDataScenario, DeclarationEndsTheWaitWhileTheNodeRuns) {
+  MissingDataScenario scenario("declared disk of a running node");
+  scenario.WriteToTwoCopies();
+  scenario.replicas[0]->disk().Wipe();
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+  scenario.RunAdminCommand({"disk-lost", scenario.replicas[0]->name()});
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("new")");
+  scenario.WaitUntil("the declaration has ended", [&] {
+    return scenario.GetView().nodes.at(scenario.replicas[0]->name()).record.lost_copies.empty();
+  });
+}
+
+TEST(MissingDataScenario, DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun) {
+  for (const bool is_primary : {false, true}) {
+    Scenario scenario(fmt::format("replaced disk, primary {}", is_primary),
+                      {.node_count = 3, .shard_count = 1, .host_count = 2});
+    scenario.StartLoad();
+    for (SimulatedNode& node : scenario.nodes()) {
+      if ((&node == &scenario.GetPrimaryNode(kShard)) != is_primary) continue;
+      scenario.InjectFault(FaultKind::kEmptyDisk, node, 0s);
+      scenario.RunFor(1s);
+      scenario.WaitUntilSettled();
+    }
+    EXPECT_EQ(scenario.GetProbeCount("node.lost_voter_superseded"), 0);
+    scenario.HealAndCheckConvergence();
+  }
+}
+
+TEST(MissingDataScenario, CopiesWithoutTheirLogsServeNothing) {
+  MissingDataScenario scenario("deleted logs");
+  scenario.StopAllNodes();
+  for (SimulatedNode& node : scenario.nodes()) DeleteFiles(node, ".log");
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+  EXPECT_THAT(ListPaths(*scenario.primary, ".damaged/"), Not(IsEmpty()));
+
+  scenario.RecoverShard(kShard);
+  EXPECT_THAT(scenario.ReadKeyOnceSettled(), HasSubstr("data loss"));
+}
+
+// Version 0.5 writes no marker.
+TEST(MissingDataScenario, OrderlyStopRevealsADeletedLogWithoutAMarker) {
+  MissingDataScenario scenario("deleted logs without markers");
+  for (SimulatedNode& node : scenario.nodes()) {
+    node.set_restarts(false);
+    node.RequestShutdown();
+  }
+  scenario.WaitUntil("all nodes have stopped", [&] {
+    return std::ranges::none_of(scenario.nodes(), &SimulatedNode::is_running);
+  });
+  for (SimulatedNode& node : scenario.nodes()) {
+    DeleteFiles(node, ".log");
+    DeleteFiles(node, "/started-");
+  }
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 3);
+}
+
+TEST(MissingDataScenario, RollbackOfAllVolumesToBeforeAMigrationStopsBothShards) {
+  MissingDataScenario scenario("rollback over a migration", /*shard_count=*/2);
+  const auto snapshots = scenario.TakeSnapshots();
+  scenario.RequestMigration();
+  scenario.RunFor(3s);
+  scenario.WaitUntilSettled();
+  ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+  scenario.RestoreSnapshots(snapshots);
+  for (const ShardId shard : {scenario.source_shard(), scenario.target_shard()}) {
+    EXPECT_THAT(scenario.ExpectOutage(shard), HasSubstr("several disks are rolled back"));
+  }
+
+  EXPECT_THAT(scenario.RecoverShard(scenario.source_shard()), HasSubstr("the last instance"));
+  EXPECT_THAT(scenario.RecoverShard(scenario.target_shard()), HasSubstr("missed the migration"));
+  scenario.RunFor(5s);
+  EXPECT_THAT(scenario.ReadKeyOnceSettled(), HasSubstr("data loss"));
+}
+
+TEST(MissingDataScenario, RollbackOfAllVolumesToBeforeAFailoverStopsTheShard) {
+  MissingDataScenario scenario("rollback over a failover");
+  const auto snapshots = scenario.TakeSnapshots();
+  scenario.RunAdminCommand({"failover", "0"});
+  scenario.WaitUntilSettled();
+  scenario.RestoreSnapshots(snapshots);
+  EXPECT_THAT(scenario.ExpectOutage(), HasSubstr("several disks are rolled back"));
+
+  scenario.RecoverShard(kShard);
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("old")");
+}
+
+}  // namespace
+}  // namespace pinkv
