@@ -22,6 +22,9 @@ abandoning of watches and the dropping of unstarted requests see the close too.
 - Calling the transport's `TryReceive` would have been the shortest way to decrypt. But each receive
   publishes the `InputTimer`, and the order of a refused pipeline rests on its pauses. The bytes and
   their times are therefore published separately.
+- The first fix passed every script, and still lost 15 of 15 jobs when the close and the push reached
+  a paused node together. The close passes through two tasks, and the woken waiter ran between them.
+  The step that commits a pop now asks the socket itself.
 - Recognizing the alert without decrypting does not work: in TLS 1.3 it looks like two bytes of data.
 
 **Cost.** One more task per TLS connection, and one pass over a TLS port's connections every 250 ms.

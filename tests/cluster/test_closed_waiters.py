@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import socket
 import ssl
 import termios
@@ -41,6 +42,10 @@ def is_sent(connection):
     return fcntl.ioctl(connection.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4)
 
 
+def send_fin(connection):
+    connection.socket.shutdown(socket.SHUT_WR)
+
+
 def send_close_notify(connection):
     """Leaves TCP open, as Python's asyncio does."""
     wait_until(lambda: is_sent(connection), "the kernel has sent the requests")
@@ -59,13 +64,31 @@ def test_closed_waiter_consumes_nothing(start_primary, uses_tls):
                 waiter.send_command("BLPOP", "jobs", 0)
                 wait_for_blocked_count(producer, 1)
                 waiter.socket.sendall(encode_request("SET", "other", VALUE) * request_count)
-                if uses_tls:
-                    send_close_notify(waiter)
-                else:
-                    waiter.socket.shutdown(socket.SHUT_WR)
+                (send_close_notify if uses_tls else send_fin)(waiter)
                 wait_for_blocked_count(producer, 0)
                 producer.execute_command("RPUSH", "jobs", "job")
                 assert producer.execute_command("LPOP", "jobs") == b"job"
+
+
+@pytest.mark.parametrize("close", [send_close_notify, send_fin])
+def test_close_in_the_turn_of_a_push_consumes_nothing(start_primary, close):
+    address = start_primary(uses_tls=True)
+    with Connection(address) as producer, Connection(address) as waiter:
+        information = producer.execute_command("INFO", "server")
+        process_id = int(information.partition(b"process_id:")[2].split()[0])
+        waiter.send_command("BLPOP", "jobs", 0)
+        wait_for_blocked_count(producer, 1)
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            # The node then reads the producer's socket first.
+            producer.send_command("PING")
+            close(waiter)
+            producer.send_command("RPUSH", "jobs", "job")
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        assert [producer.read_reply(), producer.read_reply()] == ["PONG", 1]
+        wait_for_blocked_count(producer, 0)
+        assert producer.execute_command("LPOP", "jobs") == b"job"
 
 
 def test_requests_behind_a_tls_waiter_run_in_order(start_primary):

@@ -12,6 +12,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "runtime/async/eager_start.h"
 #include "runtime/async/socket_buffers.h"
 #include "runtime/async/synchronization.h"
 #include "runtime/async/task_scope.h"
@@ -137,8 +138,8 @@ class TlsSocket final : public Socket {
       is_transport_closed = true;
       input_ended_.NotifyAll();
     };
-    TaskScope scope(executor_, executor_.current_group());
-    scope.Spawn(watch_transport());
+    Task<> transport_watch = watch_transport();
+    StartEagerly(transport_watch);
     while (IsInputOpen() && !is_transport_closed) co_await input_ended_.Wait();
   }
 

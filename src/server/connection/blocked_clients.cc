@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/async/eager_start.h"
 #include "server/commands/blocking.h"
 #include "server/connection/client_session.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kBytesPerQueueEntry = 128;
 // Well below the idle time after which a replaced replica defers its log.
 constexpr Duration kApplyRequestInterval = 250ms;
+constexpr size_t kCloseCheckBytes = 64 * kKiB;
 
 // Zero if the command takes nothing that another client waits for.
 uint32_t GetConsumedCategory(const Request& request) {
@@ -40,6 +42,18 @@ void ResumeRequest(ClientSession& session, ReplyWriter& reply) {
   session.is_write_admitted = false;
   session.wakeup_time = session.port.context.runtime.ReadPreciseTime();
   session.port.context.copy->replicator.RecordInput(/*has_time_dependent_write=*/false);
+}
+
+// For the step that commits. The tasks that notice a close may not have run since it arrived, if a
+// write arrived in the same turn. Returns true also if a waiter's socket has more input to search.
+bool MayHaveClosed(ClientSession& session) {
+  Socket& socket = session.socket;
+  const bool is_blocked = session.blocked != nullptr;
+  const size_t byte_count = (is_blocked ? socket.BufferInput(0) : 0) + kCloseCheckBytes;
+  if (socket.BufferInput(byte_count) >= byte_count && is_blocked) return true;
+  Task<> close = socket.WaitForPeerClose();
+  session.has_peer_closed |= StartEagerly(close);
+  return session.has_peer_closed;
 }
 
 ReplyCondition WriteFailure(std::string_view message, ReplyWriter& reply) {
@@ -159,15 +173,15 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
 
   std::optional<BlockedClient> blocked;
   const auto is_abandoned = [&] { return session.has_peer_closed || session.replies.is_closed(); };
-  const auto may_miss_close = [&] {
-    return !lookahead.status() && request.command->HasFlag(CommandFlag::kWrite);
-  };
+  const bool is_write = request.command->HasFlag(CommandFlag::kWrite);
+  const auto may_miss_close = [&] { return is_write && !lookahead.status(); };
   const auto find_active_queue = [&] {
     return port.waiter_queues.FindActiveQueue(request, blocked ? &*blocked : nullptr);
   };
   // A write can wake an earlier client while the attempt waits for that write's lock.
   const auto is_cancelled = [&] {
-    return is_abandoned() || may_miss_close() || find_active_queue() != nullptr;
+    return is_abandoned() || may_miss_close() || find_active_queue() != nullptr ||
+           (is_write && runtime.Now() > start_time && MayHaveClosed(session));
   };
   BlockingState state{.is_cancelled = is_cancelled};
   std::optional<MonotonicTime> deadline;
@@ -192,6 +206,7 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
     if (!state.condition && reply.size() > 0) co_return result;
     if (!state.condition || is_abandoned() || may_miss_close()) {
       reply.Truncate(0);
+      co_await runtime.Yield();
       continue;
     }
     WaitCondition condition = std::move(state.condition).value();
@@ -207,7 +222,10 @@ Task<ReplyCondition> ExecuteBlockingRequest(ClientSession& session, const Reques
       continue;
     }
     Status status;
-    if (!blocked) status = blocked.emplace(session, &request).JoinQueues(condition.key_count);
+    if (!blocked) {
+      status = blocked.emplace(session, &request).JoinQueues(condition.key_count);
+      lookahead.Start();
+    }
     if (status) status = blocked->WatchKeys();
     if (!status) co_return WriteFailure("ERR " + status.error().message, reply);
     // Nothing would wake it for a route that has changed during the attempt.

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxLookaheadBytesUnderPressure = kMiB;
 constexpr size_t kLookaheadStepBytes = 64 * kKiB;
 constexpr size_t kTlsLookaheadBytes = 4 * kKiB;
+constexpr Duration kFirstAttemptDelay = 250ms;
 constexpr Duration kReleaseInterval = 20ms;
 constexpr Duration kTlsPollInterval = 250ms;
 
@@ -31,6 +32,8 @@ void InputLookahead::Stop() {
 }
 
 Task<> InputLookahead::BufferInput() {
+  // A command that is merely slow leaves the flow control of a long pipeline intact.
+  if (session_.blocked == nullptr) co_await session_.port.context.runtime.Sleep(kFirstAttemptDelay);
   Socket& socket = session_.socket;
   for (size_t byte_count = 0; status_; co_await session_.port.context.runtime.Yield()) {
     co_await socket.WaitForMoreInput(byte_count);

@@ -201,6 +201,18 @@ TEST_F(BlockedClientsTest, InputBehindAWaiterIsChargedUntilItRuns) {
   EXPECT_LT(quota.used_bytes(), kValueBytes);
 }
 
+TEST_F(BlockedClientsTest, SlowPopInALongPipelineBuffersNothing) {
+  ASSERT_EQ(writer_->Call("RPUSH b job"), "1");
+  auto holder = LockKey("b");
+  TestClient client = Connect(primary_);
+  client.Send("BLPOP b 0");
+  SendWrites(client, 2 * kMaxLookaheadBytes);
+  simulation_.RunFor(200ms);
+  EXPECT_LT(port_->context.counters.client_memory.used_bytes(), kMiB);
+  holder.reset();
+  EXPECT_EQ(client.Receive(), "[b job]");
+}
+
 TEST_F(BlockedClientsTest, TooMuchInputEndsOnlyTheWaitOfAWrite) {
   for (const auto& [command, reply] :
        {std::pair{"BLPOP b 5", "ERR the input behind a blocking command exceeds the limit"},
