@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import shutil
+import subprocess
 import threading
 import time
 from datetime import UTC, datetime
@@ -98,6 +99,27 @@ def test_refuses_an_s3_server_of_an_unknown_authority(build, monkeypatch, tmp_pa
     with run_unreliable_s3(tmp_path) as endpoint:
         location = ("--url", f"s3://{BUCKET}", "--endpoint", endpoint)
         assert "certificate" in build.run_pinkv("archive", "status", *location, check=False).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a mount namespace")
+def test_bundle_replaces_the_authorities_of_the_system(build, monkeypatch, tmp_path):
+    system_directory, other_directory = tmp_path / "system", tmp_path / "other"
+    system_directory.mkdir()
+    other_directory.mkdir()
+    with run_unreliable_s3(tmp_path) as endpoint, run_unreliable_s3(other_directory):
+        shutil.copy(tmp_path / "s3.pem", system_directory / "ca-certificates.crt")
+        subprocess.run(["openssl", "rehash", system_directory], check=True)
+        script = 'mount --bind "$0" /etc/ssl/certs && exec "$@"'
+        command = ["unshare", "--mount", "sh", "-c", script, system_directory, build.pinkv]
+        command += ["archive", "status", "--url", f"s3://{BUCKET}", "--endpoint", endpoint]
+
+        def get_status_error():
+            return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(other_directory / "s3.pem"))
+        assert "certificate" in get_status_error()
+        monkeypatch.delenv("AWS_CA_BUNDLE")
+        assert "holds no archive" in get_status_error()
 
 
 def test_restores_a_prefix_after_every_node_is_destroyed(build, start_cluster, tmp_path):

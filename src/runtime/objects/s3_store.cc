@@ -183,7 +183,11 @@ class S3Store final : public BlockingStore {
     curl_.easy_setopt(handle, CURLOPT_AWS_SIGV4, signature_scope_.c_str());
     curl_.easy_setopt(handle, CURLOPT_USERNAME, credentials.access_key_id.c_str());
     curl_.easy_setopt(handle, CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
-    if (!ca_file_.empty()) curl_.easy_setopt(handle, CURLOPT_CAINFO, ca_file_.c_str());
+    if (!ca_file_.empty()) {
+      curl_.easy_setopt(handle, CURLOPT_CAINFO, ca_file_.c_str());
+      // Otherwise libcurl also trusts its built-in directory of authorities.
+      curl_.easy_setopt(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    }
     if (!request.body.empty()) {
       // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the next option has the size.
       curl_.easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
