@@ -69,3 +69,8 @@ The fixed factors would also queue syncs on nodes whose cap is never reached.
 
 The first accounting counted only obsolete files under stored leases. It missed [the checkpoint that `verify` reads](bug-084-verify-exceeds-cap.md) and
 [the garbage that compaction leaves in leased files](bug-083-sync-defers-compaction-beyond-cap.md). Those entries have the options.
+
+The second still missed garbage that adds no bytes, as [a deleted collection](bug-461-deleted-collection-under-a-lease.md), the garbage that only
+[a nearly full disk](bug-462-uncharged-garbage-on-a-full-disk.md) removes, and [the time until a revoked lease's garbage is gone](bug-507-garbage-outlives-its-charge.md).
+Each time the charge had been a formula of its own, beside the policy that it was meant to mirror. The check that found the rest is from outside:
+`LeaseCapScenario` compares the source's files with those of a copy without leases.

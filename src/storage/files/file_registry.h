@@ -8,6 +8,7 @@
 //     names does not come back after a restart.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -49,17 +50,28 @@ class DataFile {
   bool is_leased() const { return is_leased_; }
   void set_leased(bool is_leased) {
     is_leased_ = is_leased;
-    if (!is_leased) deferred_bytes_ = 0;
+    if (!is_leased) ReleaseDeferredBytes();
   }
   // Whether compaction should avoid rewriting it.
   bool defers_rewrite() const { return is_leased_ && !has_deferral_ended_; }
   // The garbage that stays on disk only because of that. The file's leases are charged for it.
   uint64_t deferred_bytes() const { return deferred_bytes_; }
+  // FileRegistry::ChargeDeferredBytes must follow in the same turn.
   void set_deferred_bytes(uint64_t byte_count) {
-    deferred_bytes_ = defers_rewrite() ? byte_count : 0;
+    if (!defers_rewrite()) return;
+    deferred_bytes_ = byte_count;
+    charged_bytes_ = std::min(charged_bytes_, byte_count);
   }
+  // Called once the cap has admitted deferred_bytes.
+  void MarkCharged() { charged_bytes_ = std::max(charged_bytes_, deferred_bytes_); }
+  // Called when the rewrite no longer waits. The admitted bytes become residual.
+  void ReleaseDeferredBytes() { deferred_bytes_ = 0; }
   // Called when a lease exceeds the cap. Its retry must not keep the same garbage again.
   void EndDeferral() { has_deferral_ended_ |= std::exchange(deferred_bytes_, 0) > 0; }
+  // The garbage of an earlier deferral. It counts against the cap until the file is replaced.
+  uint64_t residual_bytes() const { return deferred_bytes_ == 0 ? charged_bytes_ : 0; }
+  // Called if no rewrite of the file is due or possible, so that it would stay without leases too.
+  void ClearResidualBytes() { charged_bytes_ -= residual_bytes(); }
 
  private:
   friend class FileRegistry;
@@ -71,6 +83,7 @@ class DataFile {
   bool is_leased_ = false;
   bool has_deferral_ended_ = false;
   uint64_t deferred_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
 };
 
 // Keeps a file on disk. A reader holds one across each read. It may outlive the registry.
@@ -126,6 +139,12 @@ class FileRegistry {
   void SetFailureHandler(std::function<void(const Error&)> handler) {
     failure_handler_ = std::move(handler);
   }
+  // Charges each DataFile::deferred_bytes to its leases, and ends the deferrals that exceed the
+  // cap.
+  void ChargeDeferredBytes() const {
+    if (deferral_handler_) deferral_handler_();
+  }
+  void SetDeferralHandler(std::function<void()> handler) { deferral_handler_ = std::move(handler); }
   bool is_stopped() const { return phase_ == Phase::kStopped; }
   // Suspends the pacing of deletions, and waits until the files `ids` are deleted or recycled. Does
   // not wait for a file that is still referenced at `reader_deadline`, or while not collecting.
@@ -163,6 +182,7 @@ class FileRegistry {
   std::string directory_;
   Phase phase_ = Phase::kRecovering;
   std::function<void(const Error&)> failure_handler_;
+  std::function<void()> deferral_handler_;
   FileId last_id_;
   bool writes_salted_files_ = false;
   bool unlinks_new_files_ = false;

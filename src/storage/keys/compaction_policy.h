@@ -39,6 +39,7 @@ CompactionPlan PlanCompaction(std::span<const CompactionCandidate> segments,
                               const CompactionLimits& limits);
 
 // For each segment, the garbage that compaction would remove if no segment were leased.
-std::vector<uint64_t> ComputeDeferredBytes(std::span<const CompactionCandidate> segments);
+std::vector<uint64_t> ComputeDeferredBytes(std::span<const CompactionCandidate> segments,
+                                           const CompactionLimits& limits);
 
 }  // namespace pinkv

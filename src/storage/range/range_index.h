@@ -201,6 +201,7 @@ class RangeIndex {
   // Filters and block indexes, which the budget does not cover.
   uint64_t GetIndexMemoryBytes() const;
   RangeStatistics GetStatistics() const;
+  Task<uint64_t> EstimateLiveBytes(const SlotSet& slots) { return runs_.EstimateLiveBytes(slots); }
 
   // The files of runs whose version is no longer written.
   std::set<const SectionFile*> ListOlderVersionFiles() const;

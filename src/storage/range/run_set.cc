@@ -156,6 +156,20 @@ uint64_t RunSet::GetMemoryBytes() const {
   return sum;
 }
 
+Task<uint64_t> RunSet::EstimateLiveBytes(SlotSet slots) {
+  std::vector<RunRef> runs = GetRuns();
+  uint64_t total_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  for (RunRef& run : runs) {
+    run = RemoveSlots(run, ~slots);
+    total_bytes += run->disk_bytes();
+    const DeadBytesByFile dead_bytes = co_await MeasureDeadCollections(*run, /*step_pause=*/0ms);
+    for (const auto& [id, file_bytes] : dead_bytes) garbage_bytes += file_bytes;
+  }
+  garbage_bytes += co_await EstimateCancelledBytes(context_.runtime, std::move(runs));
+  co_return total_bytes - std::min(total_bytes, garbage_bytes);
+}
+
 std::vector<RunSummary> RunSet::Summarize() const {
   std::vector<RunSummary> summaries(runs_.size());
   std::ranges::transform(runs_, summaries.begin(), [&](const LiveRun& live) {
@@ -221,6 +235,7 @@ Task<> RunSet::RunMerge(uint64_t merge_id) {
   if (!status && status.error().code != ErrorCode::kUnavailable &&
       !HasInputAwaitingRepair(merge_id))
     co_return context_.report_failure(status.error());
+  for (DataFile* file : ListInputFiles(merge_id)) file->ReleaseDeferredBytes();
   EndReservation(merge_id);
 }
 
@@ -241,9 +256,11 @@ Task<Status> RunSet::WaitForRepairRequest(uint64_t merge_id) {
 
 Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
   MonotonicTime space_deadline = kNoDeadline;
+  std::optional<uint64_t> initial_bytes;
   for (RunPosition cursor; cursor != RunPosition::GetEnd();) {
     if (IsMergeDeferred(merge_id)) {
-      co_await WaitWhileDeferred(merge_id);
+      if (!initial_bytes) initial_bytes = GetDiskBytes();
+      co_await WaitWhileDeferred(merge_id, *initial_bytes);
       space_deadline = kNoDeadline;  // That time was no wait for space.
     }
     space_deadline = std::min(space_deadline, context_.runtime.Now() + kDiskSpaceTimeout);
@@ -252,6 +269,7 @@ Task<Status> RunSet::RunMergeSteps(uint64_t merge_id) {
     if (next_cursor) {
       cursor = std::move(*next_cursor);
     } else if (next_cursor.error().code == ErrorCode::kNoSpace) {
+      for (DataFile* file : ListInputFiles(merge_id)) file->ClearResidualBytes();
       co_await context_.runtime.Sleep(kOutOfSpaceRetryInterval);
     } else {
       co_return std::unexpected(next_cursor.error());
@@ -266,42 +284,65 @@ bool RunSet::IsMergeDeferred(uint64_t merge_id) {
   if (runs_.size() >= kMaxRunCountUnderLease || merges_.size() >= kMaxConcurrentMerges)
     return false;
   uint64_t leased_bytes = 0;
-  for (const LiveRun& live : FindInputs(merge_id)) {
-    for (const FileSetEntry& entry : live.run->files()) {
-      const DataFile& file = *entry.file->data_file();
-      if (file.defers_rewrite()) leased_bytes += file.file().size();
-    }
+  for (const DataFile* file : ListInputFiles(merge_id)) {
+    if (file->defers_rewrite()) leased_bytes += file->file().size();
   }
   return leased_bytes > GetStepBytes();
 }
 
-// Without the lease, the merge would have made room for the runs that are written meanwhile. It can
-// free at most its dead bytes, and one older entry for each of a newer run.
-Task<> RunSet::WaitWhileDeferred(uint64_t merge_id) {
-  const uint64_t initial_bytes = GetDiskBytes();
+Task<> RunSet::WaitWhileDeferred(uint64_t merge_id, uint64_t initial_bytes) {
   while (IsMergeDeferred(merge_id)) {
-    uint64_t reclaimable_bytes = 0;
-    bool is_oldest = true;
-    for (const RunSummary& run : Summarize()) {
-      if (run.merge_id != merge_id) continue;
-      reclaimable_bytes += run.dead_bytes + (std::exchange(is_oldest, false) ? 0 : run.live_bytes);
-    }
-    const uint64_t growth_bytes = std::max(GetDiskBytes(), initial_bytes) - initial_bytes;
-    SetDeferredBytes(merge_id, std::min(growth_bytes, reclaimable_bytes));
-    co_await context_.runtime.Sleep(kLeasePollInterval);
+    const uint64_t byte_count = co_await EstimateDeferredBytes(merge_id, initial_bytes);
+    std::vector<DataFile*> files = ListInputFiles(merge_id);
+    std::erase_if(files, [](const DataFile* file) { return !file->defers_rewrite(); });
+    for (DataFile* file : files) file->set_deferred_bytes(byte_count / files.size());
+    context_.files.ChargeDeferredBytes();
+    if (IsMergeDeferred(merge_id)) co_await context_.runtime.Sleep(kLeasePollInterval);
   }
-  SetDeferredBytes(merge_id, 0);
+  for (DataFile* file : ListInputFiles(merge_id)) file->ReleaseDeferredBytes();
 }
 
-void RunSet::SetDeferredBytes(uint64_t merge_id, uint64_t byte_count) {
+// What the merge would have freed without the lease, and the merges that wait for it.
+Task<uint64_t> RunSet::EstimateDeferredBytes(uint64_t merge_id, uint64_t initial_bytes) {
+  const bool must_minimize_garbage = context_.MustMinimizeGarbage();
+  // One deferred merge stands for the rewrites that cannot start beside it.
+  const auto first_deferred = std::ranges::find_if(
+      merges_, [&](const auto& merge) { return IsMergeDeferred(merge.first); });
+  const bool counts_other_runs = first_deferred->first == merge_id;
+  uint64_t cancelled_bytes = 0;
+  if (counts_other_runs) {
+    cancelled_bytes = co_await EstimateCancelledBytes(context_.runtime, GetRuns());
+  }
+  const uint64_t total_bytes = GetDiskBytes();
+  if (!IsWorthRewriting(total_bytes - std::min(total_bytes, cancelled_bytes), cancelled_bytes,
+                        must_minimize_garbage)) {
+    cancelled_bytes = co_await EstimateCancelledBytes(context_.runtime, GetReservedRuns(merge_id));
+  }
+  const std::vector<RunSummary> runs = Summarize();
+  const size_t first_index = FindReservedIndexes(merge_id).first_index;
+  uint64_t dead_bytes = 0;
+  uint64_t newer_bytes = 0;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const RunSummary& run = runs[index];
+    if (run.merge_id == merge_id ||
+        (counts_other_runs && run.merge_id == 0 &&
+         IsWorthRewriting(run.live_bytes, run.dead_bytes, must_minimize_garbage))) {
+      dead_bytes += run.dead_bytes;
+    }
+    if (index > first_index) newer_bytes += run.live_bytes;
+  }
+  // Overwrites change no count. Each entry of a newer run replaces at most one older entry.
+  const uint64_t growth_bytes = total_bytes - std::min(total_bytes, initial_bytes);
+  co_return dead_bytes + cancelled_bytes + std::min(growth_bytes, newer_bytes);
+}
+
+std::vector<DataFile*> RunSet::ListInputFiles(uint64_t merge_id) {
   std::vector<DataFile*> files;
   for (const LiveRun& live : FindInputs(merge_id)) {
-    for (const FileSetEntry& entry : live.run->files()) {
-      DataFile* const file = entry.file->data_file().get();
-      if (file->defers_rewrite()) files.push_back(file);
-    }
+    for (const FileSetEntry& entry : live.run->files())
+      files.push_back(entry.file->data_file().get());
   }
-  for (DataFile* file : files) file->set_deferred_bytes(byte_count / files.size());
+  return files;
 }
 
 Task<Result<RunPosition>> RunSet::RunMergeStep(uint64_t merge_id, RunPosition cursor,
@@ -417,12 +458,17 @@ Task<> RunSet::ScanLiveness() {
     co_await context_.runtime.Sleep(kLivenessScanInterval);
     for (size_t index = 0; index < runs_.size(); ++index) {
       const RunRef run = runs_[index].run;
-      DeadBytesByFile dead_bytes = co_await MeasureDeadCollections(*run);
+      DeadBytesByFile dead_bytes = co_await MeasureDeadCollections(*run, kLivenessStepPause);
       const auto live = std::ranges::find(runs_, run, &LiveRun::run);
       if (live != runs_.end()) live->dead_collection_bytes = std::move(dead_bytes);
     }
     co_await CheckCancelledEntries();
     StartBackgroundWork();
+    for (const LiveRun& live : runs_) {
+      if (merges_.contains(live.merge_id)) continue;
+      for (const FileSetEntry& entry : live.run->files())
+        entry.file->data_file()->ClearResidualBytes();
+    }
   }
   is_scanning_liveness_ = false;
 }
@@ -438,7 +484,7 @@ Task<> RunSet::CheckCancelledEntries() {
                                         cancelled_bytes, context_.MustMinimizeGarbage());
 }
 
-Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run) {
+Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run, Duration step_pause) {
   DeadBytesByFile dead_bytes;
   size_t extent_count = 0;
   for (const SlotRunRef& part : run.parts()) {
@@ -451,7 +497,7 @@ Task<DeadBytesByFile> RunSet::MeasureDeadCollections(const Run& run) {
             size + size * group.index_size / group.GetDataSize();
       }
       if (++extent_count % kExtentsPerLivenessStep == 0) {
-        co_await context_.runtime.Sleep(kLivenessStepPause);
+        co_await context_.runtime.Sleep(step_pause);
       }
     }
   }

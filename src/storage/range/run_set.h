@@ -57,6 +57,8 @@ class RunSet {
   bool is_merging() const { return !merges_.empty(); }
   uint64_t GetDiskBytes() const;
   uint64_t GetMemoryBytes() const;
+  // The disk bytes of `slots`, without deleted collections and removed members.
+  Task<uint64_t> EstimateLiveBytes(SlotSet slots);
   // The total size of all merge outputs.
   uint64_t written_bytes() const { return written_bytes_; }
 
@@ -80,9 +82,10 @@ class RunSet {
   bool HasInputAwaitingRepair(uint64_t merge_id);
   Task<Status> WaitForRepairRequest(uint64_t merge_id);
   bool IsMergeDeferred(uint64_t merge_id);
-  Task<> WaitWhileDeferred(uint64_t merge_id);
-  // Divides `byte_count` among the leased files of the merge's inputs.
-  void SetDeferredBytes(uint64_t merge_id, uint64_t byte_count);
+  // `initial_bytes` is the size of the index when the merge was first deferred.
+  Task<> WaitWhileDeferred(uint64_t merge_id, uint64_t initial_bytes);
+  Task<uint64_t> EstimateDeferredBytes(uint64_t merge_id, uint64_t initial_bytes);
+  std::vector<DataFile*> ListInputFiles(uint64_t merge_id);
   // Writes and installs one step. Returns where the next one starts.
   Task<Result<RunPosition>> RunMergeStep(uint64_t merge_id, RunPosition cursor,
                                          MonotonicTime deadline);
@@ -95,7 +98,7 @@ class RunSet {
   Task<> EvictBlocks(RunRef run, SlotSet slots);
   Task<> ScanLiveness();
   Task<> CheckCancelledEntries();
-  Task<DeadBytesByFile> MeasureDeadCollections(const Run& run);
+  Task<DeadBytesByFile> MeasureDeadCollections(const Run& run, Duration step_pause);
 
   StorageContext& context_;
   BlockCache& cache_;

@@ -35,7 +35,10 @@ uint64_t ComputeDefaultLeaseCap(uint64_t total_bytes) {
 }
 
 DiskPressure DiskSpace::ComputePressure(uint64_t allocated_bytes) const {
-  if (GetAvailableBytes() < allocated_bytes + demand.reserve_bytes / 100 * kScarceSpacePercent) {
+  // The pressure decides how much garbage is charged, so that charge must not relieve it.
+  const uint64_t available_bytes =
+      free_bytes + SubtractOrZero(leased_bytes, demand.leased_garbage_bytes);
+  if (available_bytes < allocated_bytes + demand.reserve_bytes / 100 * kScarceSpacePercent) {
     return DiskPressure::kHigh;
   }
   return free_bytes >= kLowSpaceFactor * demand.reserve_bytes + kMaxRewrittenBytesPerPoll
@@ -251,6 +254,7 @@ DiskSpace DiskSpaceManager::BuildSpace() const {
     node.backlog_bytes += copy.backlog_bytes;
     max_backlog_bytes = std::max(max_backlog_bytes, copy.backlog_bytes);
     node.copy_bytes = std::max(node.copy_bytes, copy.copy_bytes);
+    node.leased_garbage_bytes += copy.leased_garbage_bytes;
     node.has_failed_allocation |= copy.has_failed_allocation;
   }
   // The copies may checkpoint all of their backlogs at the same time.

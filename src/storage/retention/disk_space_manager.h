@@ -42,7 +42,8 @@ struct DiskDemand {
   // The part of `reserve_bytes` for log that no write throttle has bounded. For a node it omits the
   // largest, which that copy's own reserve covers.
   uint64_t backlog_bytes = 0;
-  uint64_t copy_bytes = 0;  // For a node, its largest copy.
+  uint64_t copy_bytes = 0;            // For a node, its largest copy.
+  uint64_t leased_garbage_bytes = 0;  // LeaseRegistry::charged_garbage_bytes.
   // A quota or a lack of inodes causes that although blocks are free.
   bool has_failed_allocation = false;
 };

@@ -7,8 +7,9 @@
 namespace pinkv {
 namespace {
 
+// The bytes that remain once the released files are deleted.
 uint64_t SumPinnedBytes(const LeaseUsage& usage) {
-  uint64_t pinned_bytes = 0;
+  uint64_t pinned_bytes = usage.residual_bytes;
   for (const LeaseClaim& claim : usage.claims) pinned_bytes += claim.pinned_bytes;
   return pinned_bytes;
 }
@@ -220,10 +221,12 @@ uint64_t LeaseBudget::SumChargesAndReservations() const {
 LeaseBudget::Victim LeaseBudget::SelectVictim() const {
   Victim victim;
   uint64_t pinned_bytes = 0;
+  uint64_t headroom_bytes = 0;
   for (const Account* account : accounts_) {
+    pinned_bytes += SumPinnedBytes(account->usage_);
+    headroom_bytes += account->usage_.headroom_bytes;
     for (const LeaseClaim& claim : account->usage_.claims) {
       if (claim.pinned_bytes == 0) continue;
-      pinned_bytes += claim.pinned_bytes;
       if (victim.claim == nullptr || victim.claim->HasPriorityOver(claim)) {
         victim = {account, &claim};
       }
@@ -234,7 +237,9 @@ LeaseBudget::Victim LeaseBudget::SelectVictim() const {
   if (charged_bytes > cap_bytes_ && pinned_bytes + charged_bytes - SumOpenCharges() > cap_bytes_) {
     return victim;
   }
-  return pinned_bytes > (is_over_limit_ ? limit_bytes_ : cap_bytes_) ? victim : Victim{};
+  const bool exceeds_limit =
+      pinned_bytes + headroom_bytes > cap_bytes_ || (is_over_limit_ && pinned_bytes > limit_bytes_);
+  return exceeds_limit ? victim : Victim{};
 }
 
 }  // namespace pinkv

@@ -56,6 +56,11 @@ struct LeaseClaim {
 
 struct LeaseUsage {
   uint64_t disk_bytes = 0;  // The claims' pinned bytes, plus released bytes that are still on disk.
+  // The part of `disk_bytes` that only a compaction and its checkpoint can free: the sum of
+  // DataFile::residual_bytes. Leases make room for it.
+  uint64_t residual_bytes = 0;
+  // Kept free under the cap, for what other leases pin while deferred garbage is removed.
+  uint64_t headroom_bytes = 0;
   std::vector<LeaseClaim> claims;
 };
 

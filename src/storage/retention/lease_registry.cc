@@ -16,14 +16,16 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kStoredFileBytes = 32;
 // Bounds the rate of table writes for leases that shrink.
 constexpr Duration kMaintenanceInterval = 1s;
-// Applies while leases may pin nothing. Writes are refused unless a lease is charged for its
-// garbage.
+// Applies while leases may pin nothing.
 constexpr Duration kFullDiskMaintenanceInterval = 100ms;
 constexpr Duration kChargeRetryDelay = 2ms;
 // After this time a publication stops waiting for other copies and revokes its own leases.
 constexpr Duration kRemoteRevocationTimeout = 2s;
 // A released file that is still referenced after this time is kept alive by a local reader.
 constexpr Duration kReaderTimeout = 500ms;
+// Deferred garbage is gone after the checkpoint that follows its compaction. Log leases grow by
+// this many checkpoints meanwhile.
+constexpr uint64_t kHeadroomCheckpointCount = 2;
 
 uint64_t GetDiskBytes(const SectionFileRef& file) { return file->data_file()->file().size(); }
 
@@ -65,6 +67,7 @@ LeaseRegistry::LeaseRegistry(FileRegistry& files, LeaseBudget& budget, RetainedL
                }),
       scope_(runtime_) {
   for (const FileSetEntry& entry : current.files) current_.AddFile(entry);
+  files.SetDeferralHandler([this] { ChargeDeferredBytes(); });
 }
 
 Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& files,
@@ -94,7 +97,7 @@ Task<Result<std::unique_ptr<LeaseRegistry>>> LeaseRegistry::Open(FileRegistry& f
   }
   log.ReleaseBefore(std::min(registry->held_address_, registry->current_checkpoint().cut_address));
   registry->account_.Restore(files.directory(), registry->ComputeUsage().disk_bytes);
-  registry->account_.TryCharge(registry->ComputeUsage());
+  registry->TryCharge();
   registry->scope_.Spawn(registry->RunMaintenance());
   co_return registry;
 }
@@ -139,7 +142,7 @@ Task<Result<CheckpointLease>> LeaseRegistry::AcquireCheckpointLease(CheckpointLe
                                                                     bool is_repair) {
   Semaphore::Permit permit = co_await publication_mutex_.Acquire();
   CO_RETURN_IF_ERROR(maintenance_status_);
-  account_.TryCharge(ComputeUsage());
+  TryCharge();
   CO_ASSIGN_OR_RETURN(CheckpointLease lease,
                       leases_.Acquire(request, is_repair, current_.checkpoint, file_churn_bytes_,
                                       log_churn_bytes_, account_));
@@ -210,20 +213,32 @@ void LeaseRegistry::HoldLeasedData(const Checkpoint& leased) {
 ObsoleteData LeaseRegistry::FindObsoleteData() const {
   ObsoleteData obsolete{.cut = current_.checkpoint.cut_address};
   if (next_) obsolete.cut = std::max(obsolete.cut, next_->checkpoint.cut_address);
+  const auto is_replaced = [&](FileId id) { return next_ && !next_->files.contains(id); };
+  uint64_t total_deferred_bytes = 0;
   for (const auto& [id, file] : held_files_) {
-    if (!current_.files.contains(id) || (next_ && !next_->files.contains(id))) {
+    if (!current_.files.contains(id) || is_replaced(id)) {
       obsolete.file_bytes.emplace(id, GetDiskBytes(file));
     } else if (const uint64_t deferred_bytes = file->data_file()->deferred_bytes()) {
       obsolete.file_bytes.emplace(id, deferred_bytes);
+      total_deferred_bytes += deferred_bytes;
     }
+  }
+  obsolete.headroom_bytes =
+      std::min(total_deferred_bytes, kHeadroomCheckpointCount * log_churn_bytes_);
+  for (const FileSetEntry& entry : current_.checkpoint.files) {
+    const DataFile& file = *entry.file->data_file();
+    if (file.residual_bytes() > 0 && !is_replaced(file.id()))
+      obsolete.residual_bytes += file.residual_bytes();
   }
   return obsolete;
 }
 
 LeaseUsage LeaseRegistry::ComputeUsage() const {
   const ObsoleteData obsolete = FindObsoleteData();
-  LeaseUsage usage{.disk_bytes =
-                       uncollected_bytes_ + leases_.CountLogBytes(held_address_, obsolete.cut)};
+  LeaseUsage usage{.disk_bytes = uncollected_bytes_ + obsolete.residual_bytes +
+                                 leases_.CountLogBytes(held_address_, obsolete.cut),
+                   .residual_bytes = obsolete.residual_bytes,
+                   .headroom_bytes = obsolete.headroom_bytes};
   for (const auto& [id, file_bytes] : obsolete.file_bytes) usage.disk_bytes += file_bytes;
   if (files_.is_stopped()) {
     // It deletes nothing, so it has no claims to revoke. The manifest of its failed publication may
@@ -235,11 +250,32 @@ LeaseUsage LeaseRegistry::ComputeUsage() const {
   return usage;
 }
 
+bool LeaseRegistry::TryCharge() {
+  LeaseUsage usage = ComputeUsage();
+  const uint64_t residual_bytes = usage.residual_bytes;
+  if (!account_.TryCharge(std::move(usage))) return false;
+  charged_garbage_bytes_ = residual_bytes;
+  const bool is_admitted = !account_.FindVictim();
+  for (const auto& [id, file] : held_files_) {
+    if (!current_.files.contains(id)) continue;
+    if (is_admitted) file->data_file()->MarkCharged();
+    charged_garbage_bytes_ += file->data_file()->deferred_bytes();
+  }
+  return true;
+}
+
+void LeaseRegistry::ChargeDeferredBytes() {
+  RevokeVictims();
+  // The victim may be on another copy.
+  budget_.RequestSpace();
+  if (!account_.CanChargeClaims()) RequestMaintenance();
+}
+
 Task<Status> LeaseRegistry::ChargePublication() {
   const MonotonicTime deadline = runtime_.Now() + kRemoteRevocationTimeout;
   // The table's log addresses are usually a whole checkpoint interval old.
   if (IsTableOutdated()) (void)co_await WaitForMaintenance();
-  while (maintenance_status_ && !account_.TryCharge(ComputeUsage())) {
+  while (maintenance_status_ && !TryCharge()) {
     if (files_.is_stopped()) {
       co_return MakeError(ErrorCode::kUnavailable, "{} has stopped", files_.directory());
     }
@@ -295,7 +331,7 @@ Task<> LeaseRegistry::RunMaintenance() {
     is_maintenance_requested_ = false;
     if (IsTableOutdated()) {
       maintenance_status_ = co_await WriteTableAndRelease();
-      account_.TryCharge(ComputeUsage());
+      TryCharge();
     }
     ++finished_pass_count_;
     pass_finished_.NotifyAll();
@@ -304,7 +340,7 @@ Task<> LeaseRegistry::RunMaintenance() {
 
 void LeaseRegistry::RevokeVictims() {
   while (true) {
-    account_.TryCharge(ComputeUsage());
+    TryCharge();
     const std::optional<LeaseKey> victim = account_.FindVictim();
     if (!victim) return;
     leases_.RevokeForCap(*victim, FindObsoleteData());

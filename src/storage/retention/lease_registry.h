@@ -6,8 +6,8 @@
 //   - Publishing a checkpoint is the only step that raises the bytes that only leases keep alive,
 //     and it is checked against the cap beforehand. Those bytes stay charged until they are
 //     deleted.
-//   - Garbage that compaction leaves in leased files is charged too, at each publication and once a
-//     second, or more often on a full disk.
+//   - Garbage that compaction leaves in leased files is charged in the turn in which compaction
+//     skips it. It stays charged after its lease, until a checkpoint has replaced those files.
 //
 // On a full disk the table is written to its reserve file. If that fails too, it is removed. Leases
 // then keep working, but a restart before the next successful write ends them.
@@ -32,6 +32,8 @@ class LeaseRegistry {
   // `log` is used from then on, also by a background task.
   static Task<Result<std::unique_ptr<LeaseRegistry>>> Open(FileRegistry& files, LeaseBudget& budget,
                                                            RetainedLog& log, Checkpoint current);
+
+  ~LeaseRegistry() { files_.SetDeferralHandler(nullptr); }
 
   const Checkpoint& current_checkpoint() const { return current_.checkpoint; }
   LeaseBudget& budget() { return budget_; }
@@ -82,6 +84,8 @@ class LeaseRegistry {
 
   // A byte that several leases pin counts for each of them.
   std::vector<LeaseStatus> GetStatus() const { return leases_.GetStatus(FindObsoleteData()); }
+  // The charged bytes that are garbage in current files, and that only a compaction can free.
+  uint64_t charged_garbage_bytes() const { return charged_garbage_bytes_; }
 
  private:
   struct IndexedCheckpoint {
@@ -100,6 +104,9 @@ class LeaseRegistry {
   // The held data that the current checkpoint, or the one being published, does not need.
   ObsoleteData FindObsoleteData() const;
   LeaseUsage ComputeUsage() const;
+  // Records the present usage in the budget. Returns false if it exceeds the cap.
+  bool TryCharge();
+  void ChargeDeferredBytes();
   Task<Status> ChargePublication();
   void UpdateChurn(uint64_t replaced_bytes);
 
@@ -131,6 +138,7 @@ class LeaseRegistry {
   std::map<FileId, SectionFileRef> held_files_;
   LogAddress held_address_ = kNoLeasedAddress;
   uint64_t uncollected_bytes_ = 0;  // No longer held, but still on disk.
+  uint64_t charged_garbage_bytes_ = 0;
   bool is_table_removed_ = false;
   uint64_t spare_demand_bytes_ = 0;
 

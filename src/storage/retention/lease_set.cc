@@ -279,7 +279,8 @@ void LeaseSet::ExpireIdleLeases(const ObsoleteData& obsolete) {
 }
 
 void LeaseSet::RevokeForCap(LeaseKey key, const ObsoleteData& obsolete) {
-  const uint64_t pinned_bytes = CountPinnedBytes(key, obsolete);
+  const uint64_t pinned_bytes =
+      CountPinnedBytes(key, obsolete) + obsolete.residual_bytes + obsolete.headroom_bytes;
   const bool fits_alone = pinned_bytes <= budget_.GetLimitBytes();
   const std::string cause = fmt::format(
       "was revoked: it needs a lease cap of at least {} bytes{}, and {}", pinned_bytes,

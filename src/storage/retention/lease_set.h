@@ -54,6 +54,9 @@ struct ObsoleteData {
   LogAddress cut;  // The log before this address.
   // These files, with their sizes. For a file that is still current: DataFile::deferred_bytes.
   absl::flat_hash_map<FileId, uint64_t> file_bytes;
+  // See LeaseUsage. No lease pins these bytes, but each must leave room for them.
+  uint64_t residual_bytes = 0;
+  uint64_t headroom_bytes = 0;
 };
 
 class LeaseSet {

@@ -210,6 +210,7 @@ Task<> DiskMonitor::MeasureFreeSpace() {
   account_->ReportDemand({.reserve_bytes = reserve_bytes,
                           .backlog_bytes = CountBacklogBytes(),
                           .copy_bytes = core_.context.files.GetDiskBytes(),
+                          .leased_garbage_bytes = core_.leases->charged_garbage_bytes(),
                           .has_failed_allocation = HasFailedAllocation()});
   const Result<DiskSpace> space = co_await manager().Measure(core_.runtime);
   if (space) {

@@ -11,6 +11,7 @@
 #include "storage/store/applier.h"
 #include "storage/store/content_digest.h"
 #include "storage/store/key.h"
+#include "storage/store/live_data.h"
 #include "storage/store/store.h"
 #include "storage/store/watch_logger.h"
 
@@ -139,6 +140,7 @@ class StoreImpl final : public Store, private RetainedLog {
   friend class Transaction;
   friend Key PrepareKey(Store& store, SlotId slot, std::string_view name);
   friend Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots);
+  friend Task<Result<LiveDataSize>> EstimateLiveData(Store& store, SlotSet slots);
   friend Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, size_t count,
                                          KeyNameCache* names);
 

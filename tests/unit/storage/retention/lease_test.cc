@@ -195,6 +195,48 @@ TEST_F(LeaseTest, GarbageInALeasedFileEndsTheLeaseAtOnceOnAFullDisk) {
   }
 }
 
+// Compaction skips `byte_count` of garbage in each of the oldest `file_count` files.
+void DeferGarbage(TestCopy& copy, size_t file_count, uint64_t byte_count) {
+  for (size_t index = 0; index < file_count; ++index) {
+    copy.checkpoint().files.at(index).file->data_file()->set_deferred_bytes(byte_count);
+  }
+  copy.files().ChargeDeferredBytes();
+}
+
+TEST_F(LeaseTest, GarbageOfARevokedLeaseStaysChargedUntilItsFileIsReplaced) {
+  const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1)));
+  DeferGarbage(copy(), 6, kTestFileBytes / 2);
+  ASSERT_TRUE(lease.CheckValid());
+  EXPECT_EQ(budget_.GetPinnedBytes(), 3 * kTestFileBytes);
+  DeferGarbage(copy(), kFileCount, kTestFileBytes);
+  EXPECT_FALSE(lease.CheckValid());
+  simulation_.RunFor(2s);
+  EXPECT_EQ(budget_.GetPinnedBytes(), 3 * kTestFileBytes);
+
+  const CheckpointLease other = Unwrap(Acquire(MakeRequest(2), /*copy_index=*/1));
+  ReplaceFiles(3, /*copy_index=*/1);
+  EXPECT_TRUE(other.CheckValid());
+  ReplaceFiles(1, /*copy_index=*/1);
+  EXPECT_FALSE(other.CheckValid());
+  ReplaceFiles(6);
+  simulation_.RunFor(2s);
+  EXPECT_EQ(budget_.GetPinnedBytes(), 0);
+}
+
+TEST_F(LeaseTest, DeferredGarbageLeavesRoomForAVotersLog) {
+  ReplaceFiles(0);
+  const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1)));
+  for (size_t file_count = 1; lease.CheckValid(); ++file_count) {
+    DeferGarbage(copy(), file_count, kTestFileBytes);
+  }
+  const LogAddress start = copy().log().end();
+  leases().SetLogLeases({{CopyId{1}, "member", start, true}});
+  ReplaceFiles(0);
+  ReplaceFiles(0);
+  simulation_.RunFor(2s);
+  EXPECT_EQ(copy().log().GetFirstAddress(), start);
+  EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
+}
 TEST_F(LeaseTest, RevokeAllIsDurable) {
   const CheckpointLease lease = Unwrap(Acquire(MakeRequest(1)));
   leases().SetLogLeases({{CopyId{1}, "member", copy().log().end(), true}});

@@ -1,0 +1,51 @@
+#include "storage/store/live_data.h"
+
+#include "storage/store/store_impl.h"
+
+namespace pinkv {
+namespace {
+
+constexpr uint64_t kMaxSampledKeyCount = 1 << 20;
+constexpr size_t kKeysPerStep = 1024;
+
+// The keys with the lowest digests are a uniform sample, and the same one on every copy.
+Task<Result<LiveDataSize>> SampleSlot(StoreCore& core, SlotId slot, uint64_t sample_count) {
+  LiveDataSize sample;
+  uint64_t visited_count = 0;
+  for (std::optional<uint32_t> cursor = 0; cursor && visited_count < sample_count;) {
+    if (core.runtime.IsTimeSliceOver()) co_await core.runtime.Yield();
+    CO_RETURN_IF_ERROR(core.CheckReadable());
+    const KeyTable* table = core.keys->space().tables().FindTable(slot);
+    if (table == nullptr) break;
+    const size_t step_count = std::min<uint64_t>(kKeysPerStep, sample_count);
+    cursor = table->Scan(*cursor, step_count, [&](const KeyEntry& entry) {
+      const UnixMillis expiry = table->GetInfo(entry).expiry;
+      if (expiry == kAnchorExpiry) return;
+      ++visited_count;
+      if (!core.IsExpired(slot, expiry, core.logged_time))
+        sample += {1, DecodeSizeClass(entry.size_class)};
+    });
+  }
+  if (visited_count == 0) co_return sample;
+  const uint64_t key_count = core.keys->CountKeys(slot);
+  co_return LiveDataSize{sample.key_count * key_count / visited_count,
+                         sample.byte_count / visited_count * key_count};
+}
+
+}  // namespace
+
+Task<Result<LiveDataSize>> EstimateLiveData(Store& store, SlotSet slots) {
+  StoreCore& core = store.impl().core_;
+  CO_RETURN_IF_ERROR(core.CheckReadable());
+  const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
+  LiveDataSize size{.byte_count = co_await core.ranges->EstimateLiveBytes(slots)};
+  const std::vector<SlotId> slot_ids = slots.ToVector();
+  for (const SlotId slot : slot_ids) {
+    CO_ASSIGN_OR_RETURN(const LiveDataSize slot_size,
+                        co_await SampleSlot(core, slot, kMaxSampledKeyCount / slot_ids.size()));
+    size += slot_size;
+  }
+  co_return size;
+}
+
+}  // namespace pinkv
