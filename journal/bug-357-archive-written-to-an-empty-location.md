@@ -17,6 +17,6 @@ log object. A check after the write would not keep objects out of a foreign arch
 create directories would have covered only `file://`.
 
 **What remains.** A location that is away for less than the time between two checks can still take an
-object unnoticed. `restore --verify-only` finds that.
+object unnoticed. `restore --verify-only` finds that. For directories it became [bug 536](bug-536-remount-hides-objects.md).
 
 **Test.** `ArchiveScenario.WritesNothingToALocationThatNoLongerHoldsTheArchive`, which failed before.

@@ -61,12 +61,16 @@ Task<Result<std::vector<LogSpan>>> LoadSpans(Archive& archive, ShardId shard,
 
 }  // namespace
 
+Task<Result<std::map<uint64_t, BackupHeader>>> LoadBackups(Archive& archive,
+                                                           std::vector<Error>& unreadable_objects) {
+  return LoadHeaders<BackupHeader>(archive, std::string(kBackupsDirectory), unreadable_objects);
+}
+
 Task<Result<Catalog>> LoadCatalog(Archive& archive) {
   Catalog catalog;
   std::vector<Error>& errors = catalog.unreadable_objects;
   // The backups come first, so the catalog has every snapshot that they name.
-  CO_ASSIGN_OR_RETURN(catalog.backups, co_await LoadHeaders<BackupHeader>(
-                                           archive, std::string(kBackupsDirectory), errors));
+  CO_ASSIGN_OR_RETURN(catalog.backups, co_await LoadBackups(archive, errors));
   CO_ASSIGN_OR_RETURN(const auto ids, co_await archive.ListNumbers(std::string(kShardsDirectory)));
   const auto load_shard = [&](size_t index) -> Task<Status> {
     const ShardId id{static_cast<uint32_t>(ids[index])};
@@ -79,6 +83,16 @@ Task<Result<Catalog>> LoadCatalog(Archive& archive) {
   CO_RETURN_IF_ERROR(
       co_await RunConcurrently(archive.runtime(), ids.size(), kConcurrentShardCount, load_shard));
   co_return catalog;
+}
+
+uint64_t FindNextSnapshotSequence(const std::map<uint64_t, BackupHeader>& backups, ShardId shard,
+                                  uint64_t newest_sequence) {
+  for (const auto& [sequence, backup] : backups) {
+    for (const BackupPartReference& part : backup.parts) {
+      if (part.shard == shard) newest_sequence = std::max(newest_sequence, part.snapshot);
+    }
+  }
+  return newest_sequence + 1;
 }
 
 Task<Result<LogHeader>> ReadLogHeader(Archive& archive, ShardId shard, uint64_t sequence) {

@@ -22,6 +22,14 @@ struct Catalog {
 };
 
 Task<Result<Catalog>> LoadCatalog(Archive& archive);
+// Catalog::backups alone.
+Task<Result<std::map<uint64_t, BackupHeader>>> LoadBackups(Archive& archive,
+                                                           std::vector<Error>& unreadable_objects);
+
+// The number after the shard's newest snapshot. It also skips those that `backups` name, because a
+// snapshot that an operator has deleted must stay missing.
+uint64_t FindNextSnapshotSequence(const std::map<uint64_t, BackupHeader>& backups, ShardId shard,
+                                  uint64_t newest_sequence);
 
 // Fails with kDataLoss if the header has no span.
 Task<Result<LogHeader>> ReadLogHeader(Archive& archive, ShardId shard, uint64_t sequence);

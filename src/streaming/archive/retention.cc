@@ -4,16 +4,27 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/logging.h"
+#include "streaming/archive/log_horizon.h"
 #include "streaming/archive/snapshot_upload.h"
-#include "streaming/archive/timeline.h"
+#include "streaming/archive/time_text.h"
 
 namespace pinkv::archive {
 namespace {
 
 constexpr Duration kRegistrationLifetime = 1h;
 constexpr Duration kRenewalInterval = 10min;
+constexpr std::string_view kDeletionsDirectory = "deletions/";
+
+// What one pass deletes. The header of its announcement.
+struct Deletions {
+  UnixMillis min_log_time = INT64_MIN;     // Log and snapshots from before this time.
+  std::map<uint64_t, UnixMillis> backups;  // Their times, by sequence number.
+  // After an interrupted pass, later ones may decide to keep those backups.
+  UnixMillis backups_expiry = 0;
+};
 
 // The earliest time that a registered reader needs. Deletes the expired registrations.
 Task<Result<UnixMillis>> FindReadersTime(Archive& archive) {
@@ -46,16 +57,76 @@ Status CheckComplete(const Catalog& catalog) {
                    catalog.unreadable_objects.front());
 }
 
-// `is_kept` may keep further backups. Removes the others from `catalog` too.
-Task<Status> DeleteBackups(Archive& archive, Catalog& catalog, UnixMillis readers_time,
-                           std::function<bool(uint64_t sequence)> is_kept) {
+// The backups that are not `is_kept`, and that no reader needs.
+std::map<uint64_t, UnixMillis> SelectExpiredBackups(
+    const Catalog& catalog, UnixMillis readers_time,
+    const std::function<bool(uint64_t sequence)>& is_kept) {
+  std::map<uint64_t, UnixMillis> times;
+  for (const auto& [sequence, backup] : catalog.backups) {
+    if (backup.time < readers_time && !is_kept(sequence)) times[sequence] = backup.time;
+  }
+  return times;
+}
+
+// By name. One that is damaged is omitted, so that it cannot block every restore.
+Task<Result<std::map<std::string, Deletions>>> LoadAnnouncements(Archive& archive) {
+  const std::string directory(kDeletionsDirectory);
+  CO_ASSIGN_OR_RETURN(const auto children, co_await archive.ListChildren(directory));
+  std::map<std::string, Deletions> announcements;
+  for (const std::string& child : children) {
+    Result<Deletions> deletions = co_await archive.ReadHeader<Deletions>(directory + child);
+    if (!deletions && deletions.error().code == ErrorCode::kDataLoss) continue;
+    CO_RETURN_IF_ERROR(deletions);
+    if (deletions->backups_expiry < archive.runtime().GetUnixTime()) deletions->backups.clear();
+    announcements[directory + child] = std::move(*deletions);
+  }
+  co_return announcements;
+}
+
+// `plan_deletions` gets the earliest time that a reader needs. `prune_shards` gets the minimum time
+// of the log, once the backups are gone from the archive and from `catalog`.
+Task<Status> RunPass(Archive& archive, Catalog& catalog,
+                     std::function<Deletions(UnixMillis)> plan_deletions,
+                     std::function<Task<Status>(UnixMillis)> prune_shards) {
+  CO_ASSIGN_OR_RETURN(const UnixMillis earlier_readers_time, co_await FindReadersTime(archive));
+  const std::string name =
+      fmt::format("{}{:016x}", kDeletionsDirectory, archive.runtime().GetRandom());
+  Deletions announced = plan_deletions(earlier_readers_time);
+  announced.backups_expiry = archive.runtime().GetUnixTime() + kRegistrationLifetime / 1ms;
+  CO_RETURN_IF_ERROR(co_await archive.WriteObject(name, Encode(announced)));
+  CO_ASSIGN_OR_RETURN(const UnixMillis readers_time, co_await FindReadersTime(archive));
+  const Deletions deletions = plan_deletions(std::min(earlier_readers_time, readers_time));
+  archive.runtime().ReachProbe("archive.deletions_planned");
+
   std::vector<std::string> names;
-  std::erase_if(catalog.backups, [&](const auto& entry) {
-    if (entry.second.time >= readers_time || is_kept(entry.first)) return false;
-    names.push_back(GetBackupName(entry.first));
-    return true;
+  for (const auto& [sequence, time] : deletions.backups) {
+    names.push_back(GetBackupName(sequence));
+    catalog.backups.erase(sequence);
+  }
+  CO_RETURN_IF_ERROR(co_await archive.DeleteObjects(std::move(names)));
+  CO_RETURN_IF_ERROR(co_await prune_shards(deletions.min_log_time));
+
+  // An interrupted pass has left its announcement. That ends once its deletions are done.
+  CO_ASSIGN_OR_RETURN(const auto announcements, co_await LoadAnnouncements(archive));
+  names = {name};
+  for (const auto& [other_name, other] : announcements) {
+    if (other_name != name && other.min_log_time <= deletions.min_log_time &&
+        std::ranges::none_of(other.backups, [&](const auto& backup) {
+          return catalog.backups.contains(backup.first);
+        })) {
+      names.push_back(other_name);
+    }
+  }
+  co_return co_await archive.DeleteObjects(std::move(names));
+}
+
+bool DeletesPlan(const Deletions& deletions, const RestorePlan& plan) {
+  if (plan.pieces.empty()) {
+    return std::ranges::count(deletions.backups | std::views::values, plan.time) > 0;
+  }
+  return std::ranges::any_of(plan.pieces, [&](const LogPiece& piece) {
+    return piece.begin.time < deletions.min_log_time;
   });
-  return archive.DeleteObjects(std::move(names));
 }
 
 // `kept_sequences` are all snapshots of the shard up to the newest of them.
@@ -102,7 +173,8 @@ Task<Status> DeleteSnapshots(Archive& archive, const Catalog& catalog, ShardId s
   // The next upload reuses the newest one, so an empty snapshot must succeed it before it goes.
   uint64_t newest = snapshots.rbegin()->first;
   if (!kept_sequences.contains(newest) && snapshots.at(newest).size_bytes > 0) {
-    const Status status = co_await AppendToSeries(archive, GetSnapshotDirectory(shard), ++newest,
+    newest = FindNextSnapshotSequence(catalog.backups, shard, newest);
+    const Status status = co_await AppendToSeries(archive, GetSnapshotDirectory(shard), newest,
                                                   Encode(SnapshotHeader{}), Encode(SnapshotBody{}));
     if (!status) co_return status.error().code == ErrorCode::kConflict ? Status() : status;
   }
@@ -185,35 +257,71 @@ Task<Result<UnixMillis>> ApplyRetention(Archive& archive, RetentionPolicy policy
     CO_RETURN_IF_ERROR(co_await AddBackup(archive, catalog, timeline, latest_time));
   }
 
-  CO_ASSIGN_OR_RETURN(const UnixMillis readers_time, co_await FindReadersTime(archive));
   // A backup must expire by its age and by the count of later ones. So a jump of the clocks deletes
   // only one, and a longer interval deletes none.
   const uint64_t newest = catalog.backups.rbegin()->first;
   const uint64_t kept_count = (policy.retention + backup_interval - 1ns) / backup_interval + 1;
-  CO_RETURN_IF_ERROR(co_await DeleteBackups(archive, catalog, readers_time, [&](uint64_t sequence) {
+  const auto is_kept = [&](uint64_t sequence) {
     return sequence + kept_count > newest ||
            latest_time - catalog.backups.at(sequence).time <= policy.retention / 1ms;
-  }));
-
-  const UnixMillis horizon = std::min(latest_time - policy.log_retention / 1ms, readers_time);
-  const UnixMillis min_time = timeline.FindOldestNeededTime(horizon);
-  for (const auto& [id, shard] : catalog.shards) {
-    CO_RETURN_IF_ERROR(co_await PruneShard(archive, catalog, id, min_time));
-  }
+  };
+  CO_ASSIGN_OR_RETURN(UnixMillis horizon,
+                      co_await FindLogHorizon(archive, catalog, latest_time, policy.log_retention));
+  const auto plan_deletions = [&](UnixMillis readers_time) {
+    horizon = std::min(horizon, readers_time);
+    return Deletions{timeline.FindOldestNeededTime(horizon),
+                     SelectExpiredBackups(catalog, readers_time, is_kept)};
+  };
+  const auto prune_shards = [&](UnixMillis min_time) -> Task<Status> {
+    for (const auto& [id, shard] : catalog.shards) {
+      CO_RETURN_IF_ERROR(co_await PruneShard(archive, catalog, id, min_time));
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await RunPass(archive, catalog, plan_deletions, prune_shards));
   co_return std::max(intervals.back().from, horizon);
 }
 
 Task<Status> PruneBackups(Archive& archive, Catalog catalog, std::set<uint64_t> kept_sequences) {
   CO_RETURN_IF_ERROR(CheckComplete(catalog));
-  CO_ASSIGN_OR_RETURN(const UnixMillis readers_time, co_await FindReadersTime(archive));
-  CO_RETURN_IF_ERROR(co_await DeleteBackups(archive, catalog, readers_time, [&](uint64_t sequence) {
-    return kept_sequences.contains(sequence);
-  }));
-  for (const auto& [id, shard] : catalog.shards) {
-    CO_RETURN_IF_ERROR(co_await DeleteSnapshots(archive, catalog, id,
-                                                [](const SnapshotHeader&) { return false; }));
+  const auto plan_deletions = [&](UnixMillis readers_time) {
+    return Deletions{.backups = SelectExpiredBackups(catalog, readers_time, [&](uint64_t sequence) {
+                       return kept_sequences.contains(sequence);
+                     })};
+  };
+  const auto prune_shards = [&](UnixMillis /*min_time*/) -> Task<Status> {
+    for (const auto& [id, shard] : catalog.shards) {
+      CO_RETURN_IF_ERROR(co_await DeleteSnapshots(archive, catalog, id,
+                                                  [](const SnapshotHeader&) { return false; }));
+    }
+    co_return {};
+  };
+  co_return co_await RunPass(archive, catalog, plan_deletions, prune_shards);
+}
+
+Task<Result<std::vector<RestorePlan>>> ConfirmPlans(Archive& archive,
+                                                    std::span<const RestorePlan> plans) {
+  const UnixMillis time = plans.front().time;
+  SlotSet slots;
+  for (const RestorePlan& plan : plans) slots = slots | plan.slots;
+  // A pass whose announcement is gone has finished before the catalog is loaded.
+  CO_ASSIGN_OR_RETURN(const auto announcements, co_await LoadAnnouncements(archive));
+  CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await LoadCatalog(archive));
+  std::vector<RestorePlan> confirmed;
+  if (!plans.front().pieces.empty()) {
+    CO_ASSIGN_OR_RETURN(confirmed, Timeline(catalog).PlanRestore(slots, time));
+  } else if (std::ranges::count(catalog.backups | std::views::values, time, &BackupHeader::time) >
+             0) {
+    confirmed.assign(plans.begin(), plans.end());
   }
-  co_return {};
+  const auto is_deleted = [&](const RestorePlan& plan) {
+    return std::ranges::any_of(announcements,
+                               [&](const auto& entry) { return DeletesPlan(entry.second, plan); });
+  };
+  if (!confirmed.empty() && std::ranges::none_of(confirmed, is_deleted)) co_return confirmed;
+  co_return MakeError(ErrorCode::kInvalidArgument,
+                      "retention is deleting the state of {}; select a later one",
+                      FormatTime(time));
 }
 
 ReaderRegistration::ReaderRegistration(Archive& archive, UnixMillis time)

@@ -2,12 +2,16 @@
 //
 // Any number of processes may do so at once, with outdated catalogs too: see the invariants in
 // layout.h. A name goes before the objects that it refers to.
+//
+// A pass announces its deletions and then lists the readers. A reader registers and then lists the
+// announcements. So at least one of them sees the other.
 #pragma once
 
 #include <algorithm>
 #include <set>
 
 #include "streaming/archive/catalog.h"
+#include "streaming/archive/timeline.h"
 
 namespace pinkv::archive {
 
@@ -26,6 +30,11 @@ Task<Result<UnixMillis>> ApplyRetention(Archive& archive, RetentionPolicy policy
 // For an archive without a log: deletes the backups of `catalog` other than `kept_sequences`. No
 // backup that may still succeed uses a snapshot of `catalog` that its backups do not name.
 Task<Status> PruneBackups(Archive& archive, Catalog catalog, std::set<uint64_t> kept_sequences);
+
+// For a reader that has registered the time of `plans`. Returns plans for the same slots and time
+// whose objects stay, and fails if a pass has deleted that state, or may be deleting it.
+Task<Result<std::vector<RestorePlan>>> ConfirmPlans(Archive& archive,
+                                                    std::span<const RestorePlan> plans);
 
 // Keeps what a restore to `time` needs, for as long as it runs and for up to an hour longer. If the
 // store refuses the registration, as under read-only credentials, the reader goes on without it.

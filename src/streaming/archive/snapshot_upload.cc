@@ -5,6 +5,7 @@
 #include "cluster/transfer/file_source.h"
 #include "storage/log/repair_source.h"
 #include "storage/store/manifest.h"
+#include "streaming/archive/catalog.h"
 #include "streaming/archive/file_objects.h"
 #include "streaming/archive/lost_keys.h"
 
@@ -54,7 +55,9 @@ class SnapshotUpload {
     const ShardId shard = options_.shard;
     CO_ASSIGN_OR_RETURN(const auto sequences,
                         co_await archive_.ListNumbers(GetSnapshotDirectory(shard)));
-    sequence_ = sequences.empty() ? 1 : sequences.back() + 1;
+    std::vector<Error> errors;  // An unreadable backup cannot be restored.
+    CO_ASSIGN_OR_RETURN(const auto backups, co_await LoadBackups(archive_, errors));
+    sequence_ = FindNextSnapshotSequence(backups, shard, sequences.empty() ? 0 : sequences.back());
     std::set<uint64_t> directories = {sequence_};
     if (!sequences.empty()) {
       Result<Snapshot> previous = co_await ReadSnapshot(archive_, shard, sequences.back());

@@ -1,4 +1,5 @@
 #include "streaming/archiver/archiver.h"
+#include "storage/store/live_data.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -125,6 +126,11 @@ Task<> Archiver::AnswerRequests(std::unique_ptr<PeerConnection> connection) {
           co_await Race(runtime, UploadBackupSnapshot(std::move(*snapshot), progress),
                         SendProgress(runtime, *connection, progress)),
           context_.self.node));
+      break;
+    }
+    if (auto* live_data = std::get_if<LiveDataRequest>(&*request)) {
+      co_await connection->Reply(
+          co_await EstimateLiveData(context_.store, std::move(live_data->slots)));
       break;
     }
     co_await connection->Reply<UploaderStatus>(GetUploaderStatus());

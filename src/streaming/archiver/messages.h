@@ -42,7 +42,13 @@ struct SnapshotProgress {
   std::optional<UploadedSnapshot> snapshot{};  // In the last message.
 };
 
-using ArchiveRequest = std::variant<UploaderStatusRequest, SnapshotRequest>;
+// From `pinkv backup` to the source of a part. Answered by LiveDataSize. Version 0.5 closes the
+// connection.
+struct LiveDataRequest {
+  SlotSet slots;
+};
+
+using ArchiveRequest = std::variant<UploaderStatusRequest, SnapshotRequest, LiveDataRequest>;
 
 // Encoded in PrepareRestoreRequest::archive_source.
 struct RestoreSource {

@@ -8,14 +8,20 @@ void UploaderSelection::Update(MonotonicTime now, std::span<const CopyId> candid
                                const UploaderStatus* status) {
   const auto is_candidate = [&](CopyId copy) { return std::ranges::count(candidates, copy) > 0; };
   if (!is_candidate(uploader_)) return Select(now, candidates.front());
-  if (status != nullptr) reply_time_ = now;
+  if (status != nullptr) {
+    reply_time_ = now;
+    has_reported_log_ = status->archived_end.has_value();
+  }
+  if (has_reported_log_) {
+    tried_copies_.erase(uploader_);
+    abandoned_end_.reset();
+  }
 
   if (status != nullptr && status->archived_end && status->archived_end->position > archived_end_) {
     archived_end_ = status->archived_end->position;
     advance_time_ = now;
     stall_timeout_ = kMinStallTimeout;
     tried_copies_.clear();
-    abandoned_end_.reset();
     // Each copy has other files, so a snapshot from another one is a full upload.
     if (is_candidate(status->snapshot_source) && !status->is_uploading_snapshot &&
         now >= return_time_) {
@@ -31,6 +37,7 @@ void UploaderSelection::Update(MonotonicTime now, std::span<const CopyId> candid
       SelectNext(now, candidates);
     }
   } else if (now - reply_time_ >= kSilenceTimeout) {
+    has_reported_log_ = false;
     SelectNext(now, candidates);
   } else if (now - advance_time_ >= stall_timeout_) {
     stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
@@ -39,7 +46,7 @@ void UploaderSelection::Update(MonotonicTime now, std::span<const CopyId> candid
 }
 
 void UploaderSelection::SelectNext(MonotonicTime now, std::span<const CopyId> candidates) {
-  if (!tried_copies_.empty()) tried_copies_.insert(uploader_);
+  if (!tried_copies_.empty() && !has_reported_log_) tried_copies_.insert(uploader_);
   return_time_ = now + kReturnDelay;
   const size_t index = std::ranges::find(candidates, uploader_) - candidates.begin();
   Select(now, candidates[(index + 1) % candidates.size()]);
@@ -48,6 +55,7 @@ void UploaderSelection::SelectNext(MonotonicTime now, std::span<const CopyId> ca
 void UploaderSelection::Select(MonotonicTime now, CopyId copy) {
   uploader_ = copy;
   reply_time_ = advance_time_ = now;
+  has_reported_log_ = false;
 }
 
 }  // namespace pinkv::archive

@@ -41,9 +41,11 @@ class UploaderSelection {
   MonotonicTime return_time_;
   Duration stall_timeout_ = kMinStallTimeout;
   LogPosition archived_end_;
-  // The copies that have failed since one of them first lacked the log after the archive's end.
+  // The copies that have failed since one of them first lacked the log after the archive's end,
+  // apart from those that have reported that they have it.
   std::set<CopyId> tried_copies_;
   std::optional<LogPosition> abandoned_end_;
+  bool has_reported_log_ = false;  // The uploader's last status had an archived end.
 };
 
 }  // namespace pinkv::archive

@@ -21,26 +21,42 @@ constexpr Duration kSilenceTimeout = 10s;
 // Each node limits its own uploads.
 constexpr size_t kConcurrentShardCount = 512;
 
-// `backups` includes the new one, which is the last.
-std::set<uint64_t> SelectKeptBackups(const std::map<uint64_t, BackupHeader>& backups,
-                                     uint32_t generation_count) {
-  const auto& [newest_sequence, newest] = *backups.rbegin();
-  std::set<uint64_t> kept_sequences = {newest_sequence};
+// A backup's body has its live size, if that is known.
+Task<Result<BackupGeneration>> LoadGeneration(archive::Archive& source, uint64_t sequence,
+                                              const BackupHeader& backup) {
+  BackupGeneration generation{static_cast<uint32_t>(sequence), backup.time, backup.size_bytes};
+  const std::string name = archive::GetBackupName(sequence);
+  CO_ASSIGN_OR_RETURN(const auto object, co_await source.ReadObject(name));
+  if (!object.body.empty()) {
+    CO_ASSIGN_OR_RETURN(generation.live_size,
+                        source.DecodeSection<LiveDataSize>(name, object.body));
+  }
+  co_return generation;
+}
+
+// The catalog includes the new backup, which is the last.
+Task<Status> PruneEarlierBackups(archive::Archive& target, const archive::Catalog& catalog,
+                                 uint32_t generation_count) {
+  const auto& backups = catalog.backups;
+  const bool has_lost_slots = !backups.rbegin()->second.lost_slots.empty();
+  std::set<uint64_t> kept_sequences;
   std::vector<BackupGeneration> generations;
-  for (auto entry = backups.begin(); entry->first != newest_sequence; ++entry) {
+  for (auto entry = backups.begin(); entry != backups.end(); ++entry) {
     const auto& [sequence, backup] = *entry;
-    generations.push_back({static_cast<uint32_t>(sequence), backup.time, backup.size_bytes});
-    const bool precedes_recovery =
-        backup.recovery_epochs != std::next(entry)->second.recovery_epochs;
-    if (generation_count > 0 && (precedes_recovery || !newest.lost_slots.empty())) {
+    CO_ASSIGN_OR_RETURN(generations.emplace_back(),
+                        co_await LoadGeneration(target, sequence, backup));
+    const auto next = std::next(entry);
+    if (next == backups.end() || has_lost_slots ||
+        backup.recovery_epochs != next->second.recovery_epochs) {
       kept_sequences.insert(sequence);
     }
   }
-  for (const uint32_t number :
-       SelectKeptGenerations(generations, generation_count, newest.size_bytes)) {
+  const BackupGeneration newest = generations.back();
+  generations.pop_back();
+  for (const uint32_t number : SelectKeptGenerations(generations, generation_count, newest)) {
     kept_sequences.insert(number);
   }
-  return kept_sequences;
+  co_return co_await archive::PruneBackups(target, catalog, std::move(kept_sequences));
 }
 
 class ArchiveBackup {
@@ -66,12 +82,11 @@ class ArchiveBackup {
     CO_ASSIGN_OR_RETURN(backup_.recovery_epochs, co_await FetchRecoveryEpochsWithRetry(cluster_));
     // Loaded before this backup exists, so it has no snapshot of the next one.
     CO_ASSIGN_OR_RETURN(catalog_, co_await archive::LoadCatalog(target_));
-    CO_RETURN_IF_ERROR(
-        co_await archive::AppendToSeries(target_, directory, sequence, Encode(backup_)));
+    CO_RETURN_IF_ERROR(co_await archive::AppendToSeries(
+        target_, directory, sequence, Encode(backup_), live_size_ ? Encode(*live_size_) : ""));
 
     catalog_.backups[sequence] = backup_;
-    const Status pruned = co_await archive::PruneBackups(
-        target_, catalog_, SelectKeptBackups(catalog_.backups, generation_count));
+    const Status pruned = co_await PruneEarlierBackups(target_, catalog_, generation_count);
     if (!pruned) LogWarning("cannot delete the earlier backups: {}", pruned.error());
     co_return {};
   }
@@ -129,6 +144,8 @@ class ArchiveBackup {
     const auto& [sequence, header] = *state.reported.snapshot;
     slots = slots & header.slots;
     if (slots.empty()) co_return slots;
+    const std::optional<LiveDataSize> live_size = co_await FetchLiveSize(peers_, source, slots);
+    AddLiveSize(live_size_, live_size);
     if (std::ranges::count(backup_.parts, shard.id, &archive::BackupPartReference::shard) == 0) {
       backup_.size_bytes += header.size_bytes;
     }
@@ -156,6 +173,7 @@ class ArchiveBackup {
   PeerNetwork peers_;
   archive::Catalog catalog_;
   BackupHeader backup_;
+  std::optional<LiveDataSize> live_size_ = LiveDataSize{};
   std::map<ShardId, ShardProgress> shards_;
   std::map<std::string, size_t> upload_counts_;  // The running ones, by host.
   uint64_t advance_count_ = 0;

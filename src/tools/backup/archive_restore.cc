@@ -61,10 +61,14 @@ Task<Status> RunAsReader(archive::Archive& source, std::span<const RestorePlan> 
                          std::function<Task<Status>(const RunPlanner&)> work) {
   archive::ReaderRegistration registration(source, plans.front().time);
   co_await registration.Register();
-  RunPlanner planner(plans);
-  Status status = co_await planner.LoadSizes(source);
-  progress.bytes_total += planner.CountBytes(planner.slots());
-  if (status) status = co_await work(planner);
+  const auto read_plans = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto confirmed_plans, co_await archive::ConfirmPlans(source, plans));
+    RunPlanner planner(confirmed_plans);
+    CO_RETURN_IF_ERROR(co_await planner.LoadSizes(source));
+    progress.bytes_total += planner.CountBytes(planner.slots());
+    co_return co_await work(planner);
+  };
+  const Status status = co_await read_plans();
   co_await registration.Unregister();
   co_return status;
 }

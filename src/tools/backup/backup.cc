@@ -66,6 +66,7 @@ class BackupRun {
     BackupManifest previous = manifest_;
     previous.parts = previous_parts_;
     manifest_.started_at = runtime_.GetUnixTime();
+    manifest_.live_size = LiveDataSize{};
     CO_RETURN_IF_ERROR(co_await CheckNoNewRecovery());
     CO_RETURN_IF_ERROR(
         co_await Race(runtime_,
@@ -82,8 +83,8 @@ class BackupRun {
       CO_RETURN_IF_ERROR(co_await SaveGeneration(environment_, directory_, std::move(previous)));
     }
     CO_RETURN_IF_ERROR(co_await WriteBackupManifest(runtime_, directory_, manifest_));
-    CO_RETURN_IF_ERROR(co_await PruneGenerations(environment_, directory_, generation_count,
-                                                 manifest_.CountBytes()));
+    CO_RETURN_IF_ERROR(
+        co_await PruneGenerations(environment_, directory_, generation_count, manifest_));
     co_return co_await RemoveObsoleteFiles();
   }
 
@@ -123,6 +124,8 @@ class BackupRun {
     CO_ASSIGN_OR_RETURN(const auto contents, SplitCheckpoint(checkpoint, part->context().hasher));
     slots = slots & contents.metadata.owned_slots;
     checkpoint.files = SelectSlots(checkpoint.files, slots);
+    const std::optional<LiveDataSize> live_size =
+        co_await FetchLiveSize(*peer.network, request.source, slots);
     CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
                         co_await VerifyStagedFiles(*part, request.lease.id, checkpoint.files));
     CO_ASSIGN_OR_RETURN(LostKeys lost_keys,
@@ -132,6 +135,7 @@ class BackupRun {
     if (!slots.empty()) {
       manifest_.parts.push_back(
           {name, slots, request.source.copy, DescribeCheckpoint(checkpoint), size_bytes});
+      AddLiveSize(manifest_.live_size, live_size);
     }
     co_return slots;
   }

@@ -5,15 +5,34 @@
 #include <charconv>
 #include <filesystem>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "storage/files/file_removal.h"
+#include "streaming/archiver/messages.h"
 
 namespace pinkv {
 namespace {
 
 // Of a directory whose removal was interrupted.
 constexpr std::string_view kRemovedSuffix = ".removed";
+constexpr Duration kLiveSizeTimeout = 30s;
+// The ratios of sizes that count as a mass deletion, and as more than the error of an estimate.
+constexpr double kShrinkRatio = 2;
+constexpr double kDistinctSizeRatio = 1.1;
+
+BackupGeneration DescribeGeneration(uint32_t number, const BackupManifest& manifest) {
+  return {number, manifest.started_at, manifest.CountBytes(), manifest.live_size};
+}
+
+bool IsLarger(const BackupGeneration& first, const BackupGeneration& second, double ratio) {
+  const auto exceeds = [&](uint64_t left, uint64_t right) {
+    return static_cast<double>(left) > ratio * static_cast<double>(right);
+  };
+  if (!first.live_size || !second.live_size) return exceeds(first.size_bytes, second.size_bytes);
+  return exceeds(first.live_size->key_count, second.live_size->key_count) ||
+         exceeds(first.live_size->byte_count, second.live_size->byte_count);
+}
 
 struct GenerationEntry {
   std::string path;
@@ -39,7 +58,7 @@ Task<Result<std::vector<GenerationEntry>>> ListEntries(Runtime& runtime, std::st
       if (!manifest) {
         entry.generation = {.number = entry.number};
       } else if (*manifest) {
-        entry.generation = {entry.number, (*manifest)->started_at, (*manifest)->CountBytes()};
+        entry.generation = DescribeGeneration(entry.number, **manifest);
       }
     } else if (entry.path != path + std::string(kRemovedSuffix)) {
       continue;
@@ -80,6 +99,21 @@ Task<Status> LinkPart(BackupEnvironment& environment, const BackupManifest& mani
 
 }  // namespace
 
+// A deletion between the cut and this request only makes the backup look smaller, so that the
+// previous one stays.
+Task<std::optional<LiveDataSize>> FetchLiveSize(PeerNetwork& network, PeerAddress source,
+                                                SlotSet slots) {
+  const Result<LiveDataSize> size = co_await network.Call<LiveDataSize>(
+      std::move(source), PeerService::kArchive,
+      archive::ArchiveRequest(archive::LiveDataRequest{std::move(slots)}), kLiveSizeTimeout);
+  co_return size ? std::optional(*size) : std::nullopt;
+}
+
+void AddLiveSize(std::optional<LiveDataSize>& total, const std::optional<LiveDataSize>& part) {
+  if (!part) total.reset();
+  if (total && part) *total += *part;
+}
+
 std::string GetGenerationDirectory(std::string_view backup_directory, uint32_t number) {
   return fmt::format("{}/{}{}", backup_directory, kGenerationPrefix, number);
 }
@@ -116,33 +150,29 @@ Task<Status> SaveGeneration(BackupEnvironment& environment, std::string backup_d
 }
 
 std::vector<uint32_t> SelectKeptGenerations(std::span<const BackupGeneration> generations,
-                                            uint32_t count, uint64_t current_size_bytes) {
-  if (count == 0 || generations.empty()) return {};
-  // The data may grow and be flushed again, so only a generation near the largest size counts.
-  const uint64_t max_size_bytes =
-      std::ranges::max(generations, {}, &BackupGeneration::size_bytes).size_bytes;
-  std::optional<uint32_t> last_large_number;
-  for (const BackupGeneration& generation : generations) {
-    if (generation.size_bytes >= max_size_bytes / 2 &&
-        generation.size_bytes / 2 > current_size_bytes) {
-      last_large_number = generation.number;
-    }
-  }
+                                            uint32_t count, const BackupGeneration& current) {
+  if (count == 0) return {};
   std::vector<uint32_t> numbers;
-  for (size_t index = 0; index < generations.size(); ++index) {
-    const uint32_t number = generations[index].number;
-    if (index + count >= generations.size() || number == last_large_number)
-      numbers.push_back(number);
+  std::vector<BackupGeneration> later_large_generations;
+  for (const BackupGeneration& generation : generations | std::views::reverse) {
+    const bool precedes_shrink =
+        IsLarger(generation, current, kShrinkRatio) &&
+        std::ranges::all_of(later_large_generations, [&](const BackupGeneration& later) {
+          return IsLarger(generation, later, kDistinctSizeRatio);
+        });
+    // One without a live size may consist of garbage, so it displaces none.
+    if (precedes_shrink && generation.live_size) later_large_generations.push_back(generation);
+    if (precedes_shrink || numbers.size() < count) numbers.push_back(generation.number);
   }
   return numbers;
 }
 
 Task<Status> PruneGenerations(BackupEnvironment& environment, std::string backup_directory,
-                              uint32_t count, uint64_t current_size_bytes) {
+                              uint32_t count, const BackupManifest& current) {
   CO_ASSIGN_OR_RETURN(const auto entries,
                       co_await ListEntries(environment.runtime, std::move(backup_directory)));
   const std::vector<uint32_t> kept_numbers =
-      SelectKeptGenerations(GetFinishedGenerations(entries), count, current_size_bytes);
+      SelectKeptGenerations(GetFinishedGenerations(entries), count, DescribeGeneration(0, current));
   for (const GenerationEntry& entry : entries) {
     if (entry.generation && std::ranges::count(kept_numbers, entry.number) > 0) continue;
     CO_RETURN_IF_ERROR(

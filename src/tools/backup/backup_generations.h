@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/rpc/peer_network.h"
 #include "tools/backup/backup_manifest.h"
 
 namespace pinkv {
@@ -16,8 +17,16 @@ inline constexpr uint32_t kDefaultGenerationCount = 2;
 struct BackupGeneration {
   uint32_t number = 0;  // A later one has a higher number.
   UnixMillis started_at = 0;
-  uint64_t size_bytes = 0;
+  uint64_t size_bytes = 0;  // Of its files, with their garbage.
+  std::optional<LiveDataSize> live_size{};
 };
+
+// The live data of `slots` on `source`, which has just supplied them. Nullopt if it does not
+// answer.
+Task<std::optional<LiveDataSize>> FetchLiveSize(PeerNetwork& network, PeerAddress source,
+                                                SlotSet slots);
+// An unknown part makes the total unknown.
+void AddLiveSize(std::optional<LiveDataSize>& total, const std::optional<LiveDataSize>& part);
 
 std::string GetGenerationDirectory(std::string_view backup_directory, uint32_t number);
 
@@ -30,13 +39,14 @@ Task<Result<std::vector<BackupGeneration>>> ListGenerations(Runtime& runtime,
 Task<Status> SaveGeneration(BackupEnvironment& environment, std::string backup_directory,
                             BackupManifest manifest);
 
-// The numbers of the newest `count` of `generations`. Unless that is 0, also that of the last one
-// before the data shrank by more than half, as in a flush, which further backups must not displace.
+// The numbers of the newest `count` of `generations`. Unless that is 0, also of each that has
+// over twice the keys or bytes of `current`, as before a mass deletion, unless a later one of those
+// has about as many.
 std::vector<uint32_t> SelectKeptGenerations(std::span<const BackupGeneration> generations,
-                                            uint32_t count, uint64_t current_size_bytes);
+                                            uint32_t count, const BackupGeneration& current);
 
 // Deletes the unfinished generations, and those that SelectKeptGenerations omits.
 Task<Status> PruneGenerations(BackupEnvironment& environment, std::string backup_directory,
-                              uint32_t count, uint64_t current_size_bytes);
+                              uint32_t count, const BackupManifest& current);
 
 }  // namespace pinkv

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/store/live_data.h"
 #include "storage/store/manifest.h"
 #include "tools/backup/backup_part.h"
 
@@ -30,6 +31,8 @@ struct BackupManifest {
   std::string hash_seed;
   UnixMillis started_at = 0;
   std::vector<Part> parts;  // Empty until the first backup has finished.
+  // Absent in a salvage, before version 0.6, and if a source did not report its part.
+  std::optional<LiveDataSize> live_size{};
 
   uint64_t CountBytes() const;
 };

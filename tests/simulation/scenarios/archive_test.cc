@@ -552,6 +552,41 @@ TEST(ArchiveScenario, RegisteredReaderKeepsItsTime) {
   EXPECT_FALSE(scenario.RestoreSlot(time));
 }
 
+TEST(ArchiveScenario, JumpOfAllClocksDeletesNoRetainedLog) {
+  ArchiveScenario scenario("clock jump and retention", {.node_count = 3, .shard_count = 1},
+                           {.log_retention = 4min, .retention = 4min, .snapshot_interval = 10s});
+  const UnixMillis time = scenario.Increment();
+  scenario.RunFor(25s);
+  for (SimulatedNode& node : scenario.nodes()) node.machine().JumpWallClock(24h);
+  scenario.RunFor(150s);
+  ASSERT_GT(scenario.client.ListIntervals().back().until, time + 24h / 1ms);
+  scenario.ExpectRestorable(time);
+  scenario.RunFor(4min);
+  EXPECT_FALSE(scenario.RestoreSlot(time));
+}
+
+TEST(ArchiveScenario, RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot) {
+  ArchiveScenario scenario("restore beside retention", {.node_count = 3, .shard_count = 1},
+                           {.log_retention = 16s, .retention = 16s, .snapshot_interval = 2s});
+  scenario.RunFor(30s);
+  const auto get_earliest_time = [&] { return scenario.client.ListIntervals().front().from; };
+  for (int refusal_count = 0, pass_count = 0; refusal_count < 2; ++pass_count) {
+    ASSERT_LT(pass_count, 50);
+    scenario.RunUntilProbe("archive.deletions_planned", [&](SimulatedNode& node) {
+      scenario.bucket().faults.blocked_hosts = {node.name()};
+    });
+    const UnixMillis time = get_earliest_time();
+    const Status status = scenario.client.Verify({.time = time});
+    scenario.bucket().faults.blocked_hosts = {};
+    if (status) continue;
+    ++refusal_count;
+    EXPECT_THAT(status.error().message, HasSubstr("retention is deleting"));
+    EXPECT_EQ(scenario.client.progress.bytes_total, 0);
+  }
+  scenario.RunFor(20s);
+  EXPECT_LE(scenario.ListObjects("/deletions/").size(), 1);
+}
+
 TEST(ArchiveScenario, DamagedMissingOrForeignObjectChangesNothing) {
   ArchiveScenario scenario("damage", {.shard_count = 1});
   const size_t log_index = scenario.ListObjects("/log/").size();
@@ -651,6 +686,26 @@ TEST(UrlBackupScenario, UploadsOnlyNewFilesAndReplacesDeletedOnes) {
   run_backup();
   EXPECT_TRUE(client.Verify({}));
   EXPECT_THAT(client.LoadCatalog().value().backups, SizeIs(2));
+}
+
+TEST(UrlBackupScenario, GenerationWhoseSnapshotWasDeletedRestoresNoLaterData) {
+  Scenario scenario("deleted snapshot", {.shard_count = 1});
+  ArchiveClient client(scenario);
+  const auto run_backup = [&](const std::string& value) {
+    scenario.CallPrimary({"SET", scenario.MakeKey("key"), value});
+    BackupProgress progress;
+    EXPECT_TRUE(
+        scenario.simulation().RunTask(scenario.client_machine(), client.CreateBackup(progress, 2)));
+  };
+  run_backup("first");
+  run_backup("second");
+  ASSERT_EQ(scenario.bucket().objects.erase("s3://archive/" + archive::GetSnapshotName({0}, 2)), 1);
+  run_backup("third");
+  const Status status = client.Verify({.generation = 2});
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("it is missing"));
+  EXPECT_TRUE(client.Verify({.generation = 1}));
+  EXPECT_TRUE(client.Verify({.generation = 3}));
 }
 
 TEST(UrlBackupScenario, RefusesAStoreThatOverwritesObjects) {

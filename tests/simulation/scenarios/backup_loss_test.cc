@@ -113,6 +113,24 @@ TEST(BackupLossScenario, UrlKeepsLostKeysLostAndTheBackupThatHasThem) {
   scenario.ExpectData();
 }
 
+TEST(BackupLossScenario, UrlWithoutGenerationsKeepsTheBackupBeforeALoss) {
+  for (const bool is_accepted : {false, true}) {
+    BackupLossScenario scenario(fmt::format("loss without generations, accepted {}", is_accepted));
+    ArchiveClient client(scenario);
+    const auto run_backup = [&] {
+      return scenario.simulation().RunTask(scenario.client_machine(),
+                                           client.CreateBackup(scenario.progress, 0));
+    };
+    for (int run = 0; run < 2; ++run) ASSERT_TRUE(run_backup());
+    is_accepted ? scenario.RecoverFromOneCopy(kShard)
+                : scenario.LoseData(/*damages_members=*/false);
+    for (int run = 0; run < 2; ++run) ASSERT_TRUE(run_backup());
+    EXPECT_FALSE(client.Verify({.generation = 1}));
+    ASSERT_TRUE(client.Restore({.generation = 2}));
+    scenario.ExpectData();
+  }
+}
+
 TEST(BackupLossScenario, BackupFromBeforeAnAcceptedLossStays) {
   BackupLossScenario scenario("backup before an accepted loss");
   ASSERT_TRUE(scenario.RunBackup("/before"));

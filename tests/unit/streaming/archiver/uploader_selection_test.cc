@@ -53,5 +53,33 @@ TEST_F(UploaderSelectionTest, PermitsAGapOnlyAfterEveryCopyHasFailed) {
   EXPECT_FALSE(selection_.abandoned_end());
 }
 
+TEST_F(UploaderSelectionTest, PermitsNoGapWhileAStalledCopyHasTheLog) {
+  const UploaderStatus has_log = MakeAdvance();
+  const UploaderStatus lacks_log{.missing_end = end_};
+  ASSERT_EQ(Update(0s, has_log), 1);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(Update(2min, has_log), 2);
+    EXPECT_EQ(Update(0s, lacks_log), 3);
+    EXPECT_EQ(Update(2s, std::nullopt), 1);
+    EXPECT_FALSE(selection_.abandoned_end());
+  }
+  EXPECT_EQ(Update(0s, lacks_log), 1);
+  EXPECT_EQ(selection_.abandoned_end(), end_);
+}
+
+TEST_F(UploaderSelectionTest, WithdrawsTheGapOnceAReturningCopyHasTheLog) {
+  const UploaderStatus has_log = MakeAdvance();
+  const UploaderStatus lacks_log{.missing_end = end_};
+  Update(0s, has_log);
+  Update(0s, lacks_log);
+  Update(2s, std::nullopt);
+  ASSERT_EQ(Update(0s, lacks_log), 3);
+  ASSERT_TRUE(selection_.abandoned_end());
+  ASSERT_EQ(Update(2min, UploaderStatus{}), 1);
+  ASSERT_EQ(Update(2min, UploaderStatus{}), 2);
+  Update(0s, has_log);
+  EXPECT_FALSE(selection_.abandoned_end());
+}
+
 }  // namespace
 }  // namespace pinkv::archive
