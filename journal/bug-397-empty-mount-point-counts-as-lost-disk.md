@@ -15,6 +15,9 @@ one of these holds:
 
 - The other voters can seal without it, so their highest log has all its writes, and a second complete
   copy has reached that log. This is the ordinary replacement of a disk, and takes a round trip or two.
+- The other voters can seal, but only one copy is complete, and it has a damaged file. No sync from it
+  can finish while its repair waits for the missing voter. The first version lacked this case, which
+  brought back the outage of bug 40.
 - It is no voter any more, as after a demotion or `recover-shard`.
 - An operator has declared the disk lost. `drain-node --disk-lost` now accepts a running node for
   the copies that it reports with `copy_missing`, and the node does not withdraw those. At first
@@ -33,10 +36,13 @@ place would hide it from `recover-shard`, which lists only open and retained cop
 | Refuse to register the node | It could not repair the shards that are safe, or say why the others wait |
 
 **Cost.** An empty disk together with a restart of another voter, such as a power loss that destroys
-one disk, now stops the shard until an operator declares the loss. So does an empty disk beside a
-sole complete copy from which no other can sync. The simulator's operator does that
+one disk, now stops the shard until an operator declares the loss. The simulator's operator does that
 after 20 s, once all faults have ended.
 
+**Remainder.** In that second case, a rollback of the sole copy before the first sync ends loses writes
+that the unmounted volume has.
+
 **Tests.** `MissingDataScenario.ShardWaitsForAVolumeThatIsMountedLate`,
-`EarlierCopyDoesNotSupersedeAVoterThatIsNotMounted`, `DeclarationEndsTheWaitWhileTheNodeRuns` and
+`EarlierCopyDoesNotSupersedeAVoterThatIsNotMounted`, `DeclarationEndsTheWaitWhileTheNodeRuns`,
+`SoleCopyReplacesAMissingVoterOnlyAfterADeclaration` and
 `DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun`.

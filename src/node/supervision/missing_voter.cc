@@ -19,8 +19,9 @@ constexpr Duration kMaxPollInterval = 500ms;
 using LogEnd = std::pair<Epoch, LogAddress>;
 
 struct OtherCopies {
-  bool can_seal = false;         // Without the missing voter.
-  std::vector<LogEnd> log_ends;  // Of the complete copies, highest first.
+  bool can_seal = false;          // Without the missing voter.
+  std::vector<LogEnd> log_ends;   // Of the complete copies, highest first.
+  bool has_damaged_file = false;  // One of the complete copies.
 };
 
 Task<OtherCopies> InspectOtherCopies(NodeLoop& loop, ShardId id) {
@@ -41,6 +42,10 @@ Task<OtherCopies> InspectOtherCopies(NodeLoop& loop, ShardId id) {
     if (copy == nullptr || !copy->store.is_complete) continue;
     if (member.is_voter) voters[member.copy] = copy->has_caught_up_since_restart;
     copies.log_ends.emplace_back(copy->store.end_epoch, copy->store.end_address);
+    copies.has_damaged_file |= std::ranges::any_of(
+        reports.at(member.node)->conditions, [&](const ConditionReport& condition) {
+          return condition.name == "damaged_file" && condition.shard == id;
+        });
   }
   std::ranges::sort(copies.log_ends, std::greater{});
   copies.can_seal = !voters.empty() && CheckSealRule(shard, voters);
@@ -86,6 +91,8 @@ Task<> WaitUntilMissingVoterIsReplaceable(NodeLoop& control_loop, ShardId shard,
     } else {
       required_end = std::min(required_end.value_or(others.log_ends[0]), others.log_ends[0]);
       if (others.log_ends.size() >= 2 && others.log_ends[1] >= *required_end) co_return;
+      // No second copy can appear: its sync waits for the repair, and that for the missing voter.
+      if (others.log_ends.size() == 1 && others.has_damaged_file) co_return;
       // SupersedeLostVoters needs two open copies, but here one has every write.
       if (IsDeclaredLost(control_loop, FindMissingVoter(control_loop, shard, known_copies)))
         co_return;

@@ -15,7 +15,7 @@ namespace pinkv {
 const Member* FindMissingVoter(const NodeLoop& loop, ShardId shard,
                                const std::set<CopyId>& known_copies);
 
-// Returns once no voter is missing, or two other copies have all of its writes. Until then it
+// Returns once no voter is missing, or the other copies have all of its writes. Until then it
 // raises kMissingCopyCondition, under which an operator can declare the disk lost.
 Task<> WaitUntilMissingVoterIsReplaceable(NodeLoop& control_loop, ShardId shard,
                                           const std::set<CopyId>& known_copies);

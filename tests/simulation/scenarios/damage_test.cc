@@ -351,9 +351,8 @@ TEST(DamageScenario, RetainedCopyRestoresOnlyCurrentMembersOfTheSoleVoter) {
       node.Crash();
       node.disk().Wipe();
       node.Start();
-      scenario.RunFor(5s);
-      scenario.RunAdminCommand({"disk-lost", node.name()});
     }
+    scenario.RunFor(5s);
     lagging.Start();
     scenario.RunFor(60s);
     EXPECT_EQ(scenario.GetProbeCount("repair.range_lost") > 0, is_outdated);
@@ -387,7 +386,6 @@ TEST(DamageScenario, RetainedCopySuppliesTheIntactEntriesOfItsDamagedBlock) {
   nodes[1]->disk().Wipe();
   nodes[1]->Start();
   scenario.RunFor(5s);
-  scenario.RunAdminCommand({"disk-lost", nodes[1]->name()});
   nodes[2]->Start();
   scenario.RunFor(60s);
   EXPECT_EQ(scenario.GetProbeCount("repair.range_lost"), 0);

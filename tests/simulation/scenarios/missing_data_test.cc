@@ -188,6 +188,24 @@ TEST(MissingDataScenario, DeclarationEndsTheWaitWhileTheNodeRuns) {
   });
 }
 
+TEST(MissingDataScenario, SoleCopyReplacesAMissingVoterOnlyAfterADeclaration) {
+  MissingDataScenario scenario("the third copy is demoted and off");
+  SimulatedNode& node = *scenario.replicas[0];
+  scenario.replicas[1]->LosePower();
+  scenario.WaitUntil("the demotion", [&] {
+    return !scenario.GetShard(kShard).HasVoterOn(scenario.replicas[1]->name());
+  });
+  node.Crash();
+  node.disk().Wipe();
+  node.Start();
+  scenario.RunFor(20s);
+  EXPECT_EQ(node.FindCopy(kShard), nullptr);
+
+  scenario.RunAdminCommand({"disk-lost", node.name()});
+  scenario.RunFor(3s);
+  EXPECT_NE(node.FindCopy(kShard), nullptr);
+}
+
 TEST(MissingDataScenario, DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun) {
   for (const bool is_primary : {false, true}) {
     Scenario scenario(fmt::format("replaced disk, primary {}", is_primary),

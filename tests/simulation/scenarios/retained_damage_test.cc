@@ -373,9 +373,7 @@ TEST(SoleVoterScenario, RetainedCopyRestoresOnlyTheSameVersionOfALostValue) {
   voters.at(0)->disk().Wipe();
   voters.at(0)->Start();
   lagging.Start();
-  scenario.RunFor(5s);
-  scenario.RunAdminCommand({"disk-lost", voters.at(0)->name()});
-  scenario.RunFor(55s);
+  scenario.RunFor(60s);
   ASSERT_GT(scenario.GetProbeCount("repair.record_lost"), 1);
   ASSERT_EQ(CountDirectories(lagging, ".retained"), 1);
   scenario.ExpectData(/*lost_index=*/8);
