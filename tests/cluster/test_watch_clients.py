@@ -1,5 +1,6 @@
 """A check-and-set of a stock client never overwrites a newer write, wherever it sends its block."""
 
+import select
 import socket
 import subprocess
 import sys
@@ -71,6 +72,28 @@ def test_block_after_a_half_open_connection_is_aborted(cluster):
         connection.execute_command("SET", "key", "newer")
         connection.execute_pipeline([["MULTI"], ["SET", "key", "outdated"], ["EXEC"]])
         assert connection.execute_command("GET", "key") == b"newer"
+
+
+@pytest.mark.parametrize("reads_reply", [True, False])
+def test_close_ends_a_watch_only_if_its_null_reply_was_read(cluster, reads_reply):
+    block = [["MULTI"], ["SET", "key", "outdated"], ["EXEC"]]
+    with cluster.connect_to_primary("key") as observer:
+        with cluster.connect_to_primary("key") as connection:
+            client_id = connection.execute_command("CLIENT", "ID")
+            connection.execute_command("WATCH", "key")
+            observer.execute_command("SET", "key", "newer")
+            for command in block[:-1]:
+                connection.execute_command(*command)
+            connection.send_command("EXEC")
+            select.select([connection.socket], [], [], 60)
+            if reads_reply:
+                assert connection.read_reply() is None
+        wait_until(
+            lambda: not observer.execute_command("CLIENT", "LIST", "ID", client_id),
+            "the node has closed the connection",
+        )
+        observer.execute_pipeline(block)
+        assert observer.execute_command("GET", "key") == (b"outdated" if reads_reply else b"newer")
 
 
 @pytest.mark.parametrize(

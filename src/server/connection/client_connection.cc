@@ -5,6 +5,7 @@
 
 #include "runtime/async/combinators.h"
 #include "server/connection/connection_guards.h"
+#include "server/connection/multi_commands.h"
 #include "server/connection/request_pipeline.h"
 
 namespace pinkv {
@@ -44,6 +45,7 @@ Task<> ServeConnection(ClientPort& port, Socket& socket, uint64_t client_id) {
     scope.Spawn(CancelAbandonedRequests(session));
     if (co_await Race(runtime, SendReplies(session), WaitUntilDropped(session)) == Ending::kDropped)
       co_return;
+    co_await EndWatchesAfterPeerClose(session);
   }
   MemoryReservation reservation(port.context.counters.client_memory,
                                 MemoryReservation::kSmallStepBytes);

@@ -13,9 +13,13 @@ constexpr size_t kArgumentOverheadBytes = 96;
 constexpr size_t kMaxCopiedArgumentCount = 32768;
 
 // Clients repeat a refused block elsewhere without its WATCH, which would overwrite newer writes.
-// After a null reply the application starts again at WATCH, which gets the refusal instead.
+// After a null reply the application starts again at WATCH, which gets the refusal instead. Only a
+// block for another shard needs its redirect, or it would return here forever.
 bool ReplacesRefusalWithNull(const ClientSession& session, const KeyWatch* watch, SlotId slot) {
-  return watch != nullptr && slot == session.watched_slot;
+  return watch != nullptr &&
+         (watch->is_written() || slot == session.watched_slot ||
+          session.port.FindStore()->GetSlotAccess(slot) != SlotAccess::kNotOwned ||
+          session.port.router.FindRoute(slot).kind != Route::kRedirect);
 }
 
 // The message of an error is the reply, which is a refusal.
@@ -86,7 +90,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     block.slot = request.slot;
   }
   block.has_server_command |= request.command->handler == nullptr && !IsScriptWithKeys(request);
-  if (block.has_rejected_command || block.is_aborted) co_return {};
+  if (block.has_rejected_command) co_return {};
   co_return co_await StoreRequest(session, request);
 }
 
@@ -99,7 +103,8 @@ Task<Status> HandleMulti(ServerRequest& request) {
   return HandleNoOperation(request);
 }
 
-void BeginExecWatch(ClientSession& session) {
+void BeginExecWatch(ClientSession& session, const MultiBlock& block) {
+  if (!block.has_rejected_command) session.watch->RestrictLoggedWatch(ComputeBlockDigest(block));
   // Beyond it, the oldest is abandoned, which can only abort more blocks.
   constexpr size_t kMaxExecWatchCount = 256;
   std::vector<ExecWatch>& watches = session.exec_watches;
@@ -118,7 +123,7 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   std::unique_ptr<MultiBlock> block = std::move(session.multi);
   const KeyWatch* watch = session.watch.get();
-  if (watch != nullptr) BeginExecWatch(session);
+  if (watch != nullptr) BeginExecWatch(session, *block);
   const absl::Cleanup restore_for_restart = [&] {
     if (!std::exchange(session.is_exec_restartable, false)) return;
     session.multi = std::move(block);
@@ -199,8 +204,12 @@ Task<Status> HandleWatch(ServerRequest& request) {
     session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
                                                &request.context.counters.client_memory);
   }
+  if (const Status status = LogWatch(request); !status) {
+    // Otherwise a plain block could get a null reply.
+    if (session.watch->key_count() == 0) EndWatch(session.watch);
+    co_return status;
+  }
   session.watched_slot = request.slot;
-  CO_RETURN_IF_ERROR(LogWatch(request));
   // The keys before a failure stay watched.
   for (const Key& key : request.keys) {
     if (const Status status = session.watch->Add(request.slot, key); !status) {
@@ -244,6 +253,12 @@ void EndWatchesOfDeliveredReplies(ClientSession& session) {
     entry->watch->EndLoggedWatch();
   }
   watches.erase(watches.begin(), entry);
+}
+
+Task<> EndWatchesAfterPeerClose(ClientSession& session) {
+  if (session.exec_watches.empty() || !session.has_peer_closed) co_return;
+  // A client that closes with an unread reply resets the connection.
+  if (co_await session.socket.WaitForOutput(SIZE_MAX)) EndWatchesOfDeliveredReplies(session);
 }
 
 Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,

@@ -2,7 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
+#include "base/checksum.h"
 #include "server/connection/script_commands.h"
+#include "storage/store/logged_watch_table.h"
 
 namespace pinkv {
 namespace {
@@ -104,9 +108,10 @@ bool HasModifiedAbandonedWatch(const ClientSession& session, const MultiBlock& b
         unwatched_digests.push_back(key.digest);
     }
   }
-  return !unwatched_digests.empty() &&
-         transaction.HasModifiedAbandonedWatch(session.ComputeHostHash(), session.connect_time,
-                                               unwatched_digests);
+  if (unwatched_digests.empty()) return false;
+  const BlockOrigin origin{session.ComputeHostHash(), session.connect_time,
+                           ComputeBlockDigest(block)};
+  return transaction.HasModifiedAbandonedWatch(origin, unwatched_digests);
 }
 
 // Applies the effects of the server commands in a block whose transaction has ended with
@@ -145,6 +150,24 @@ Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& reque
   }
   return IsScriptWithKeys(request) ? ExecuteScriptWithKeys(session, request, reply)
                                    : ExecuteServerCommand(session, request, reply);
+}
+
+uint64_t ComputeBlockDigest(const MultiBlock& block) {
+  constexpr size_t kMaxRequestCount = 32;
+  constexpr size_t kMaxArgumentCount = 32;
+  constexpr size_t kMaxArgumentBytes = 256;
+  uint64_t digest = 0;
+  for (size_t index = 0; index < std::min(block.requests.size(), kMaxRequestCount); ++index) {
+    const Request request = block.requests.GetRequest(index);
+    if (request.keys.empty()) continue;
+    // On a new connection, ioredis sends EVAL instead of EVALSHA.
+    const Arguments arguments = request.arguments.subspan(IsScriptWithKeys(request) ? 2 : 0);
+    for (const std::string_view argument :
+         arguments.first(std::min(arguments.size(), kMaxArgumentCount))) {
+      digest = ComputeChecksum(argument.substr(0, kMaxArgumentBytes), digest);
+    }
+  }
+  return digest;
 }
 
 Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock& block,

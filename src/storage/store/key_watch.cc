@@ -30,16 +30,18 @@ Result<LogAddress> KeyWatch::LogKeys(SlotId slot, std::span<const Key> keys, uin
   if (key_count_ + keys.size() > kMaxLoggedWatchKeyCount) keys = {};
   // A logged watch knows the keys of one slot only, so one in several slots counts as modified.
   if (logged_slots_.size() > (logged_slots_.contains(slot) ? 1 : 0)) keys = {};
+  const uint64_t watch_bytes =
+      kBytesPerLoggedWatch * (logged_slots_.size() + (logged_slots_.contains(slot) ? 0 : 1)) +
+      kBytesPerLoggedWatchKey * std::min(key_count_ + keys.size(), kMaxLoggedWatchKeyCount);
+  RETURN_IF_ERROR(store_.watch_logger_.CheckCapacity(host_hash, watch_bytes));
   if (logged_slots_.size() == 1 && !logged_slots_.contains(slot)) {
     const SlotId first_slot = *logged_slots_.begin();
     if (store_.core_.slots.GetAccess(first_slot) == SlotAccess::kOwned) {
-      RETURN_IF_ERROR(store_.watch_logger_.AddKeys({first_slot, logged_number_}, host_hash, {}));
+      store_.watch_logger_.AddKeys({first_slot, logged_number_}, host_hash, {});
     }
   }
-  Result<LogAddress> address =
-      store_.watch_logger_.AddKeys({slot, logged_number_}, host_hash, keys);
-  if (address) logged_slots_.insert(slot);
-  return address;
+  logged_slots_.insert(slot);
+  return store_.watch_logger_.AddKeys({slot, logged_number_}, host_hash, keys);
 }
 
 std::optional<SlotId> KeyWatch::FindPausedSlot() const {
@@ -52,6 +54,12 @@ std::optional<SlotId> KeyWatch::FindPausedSlot() const {
 void KeyWatch::EndLoggedWatch() {
   for (const SlotId slot : std::exchange(logged_slots_, {})) {
     store_.watch_logger_.EndWatch({slot, logged_number_});
+  }
+}
+
+void KeyWatch::RestrictLoggedWatch(uint64_t block_digest) {
+  for (const SlotId slot : logged_slots_) {
+    store_.core_.logged_watches.RestrictToBlock({slot, logged_number_}, block_digest);
   }
 }
 

@@ -15,6 +15,7 @@ namespace pinkv {
 
 class Store;
 class StoreImpl;
+struct BlockOrigin;
 
 inline constexpr size_t kMaxWatchedKeyCount = 1 << 20;
 
@@ -37,12 +38,14 @@ class KeyWatch {
   bool Contains(SlotId slot, const Key& key) const;
   // Logs `keys` before they are added, and returns the address at which that is applied. Requires
   // format level 5, and a writing store that owns `slot` without a hold. Fails with kLimitExceeded
-  // if the shard has too many watches.
+  // if that host has too many watches.
   Result<LogAddress> LogKeys(SlotId slot, std::span<const Key> keys, uint64_t host_hash);
   // The slot whose part of the watch LogKeys would have to change, but cannot during its pause.
   std::optional<SlotId> FindPausedSlot() const;
   // Declares that the client will send no block that relies on this watch.
   void EndLoggedWatch();
+  // Declares that only a block with that digest may still rely on this watch.
+  void RestrictLoggedWatch(uint64_t block_digest);
   // Declares that the client may send such a block on another connection.
   void AbandonLoggedWatch();
   // Transaction::IsModified also considers expiry.

@@ -26,6 +26,17 @@ inline constexpr Duration kAbandonedWatchLifetime = 60s;
 // From this age, an attached watch counts as abandoned for its host's newer connections.
 inline constexpr Duration kMinHalfOpenWatchAge = 250ms;
 
+// Upper bounds for the encoding of a LoggedWatch without keys, and of each key.
+inline constexpr uint64_t kBytesPerLoggedWatch = 32;
+inline constexpr uint64_t kBytesPerLoggedWatchKey = 28;
+
+// Identifies a MULTI block that may rely on a watch of another connection.
+struct BlockOrigin {
+  uint64_t host_hash = 0;
+  MonotonicTime connect_time;
+  uint64_t block_digest = 0;  // Equal for a block and its repetition.
+};
+
 class LoggedWatchTable {
  public:
   explicit LoggedWatchTable(Executor& executor) : executor_(executor) {}
@@ -35,6 +46,8 @@ class LoggedWatchTable {
   bool empty() const { return entries_.empty(); }
   // An upper bound for the encoding of ListWatches.
   uint64_t size_bytes() const { return size_bytes_; }
+  // The part of size_bytes() that one host's watches take.
+  uint64_t GetHostBytes(uint64_t host_hash) const;
   // Nullopt if there are none.
   std::optional<std::vector<LoggedWatch>> ListWatches() const;
 
@@ -50,7 +63,13 @@ class LoggedWatchTable {
   // ---- The state of this copy alone
 
   // Precedes each record that adds keys to a watch whose connection is on this copy.
-  void Attach(LoggedWatchId id) { attach_times_[id] = executor_.Now(); }
+  void Attach(SlotId slot, const WatchUpdate& update);
+  // An upper bound for the growth of size_bytes() by those of the records that are not applied.
+  uint64_t unapplied_bytes() const { return unapplied_bytes_; }
+  // The watch's EXEC has arrived, so only a repetition of that block can still rely on it.
+  void RestrictToBlock(LoggedWatchId id, uint64_t block_digest);
+  // For the record that ends a watch. A later block commits only if that record does.
+  void MarkEnded(LoggedWatchId id);
   void Abandon(LoggedWatchId id);
   // For a change of the role. It also resets every age.
   void AbandonAll();
@@ -58,10 +77,9 @@ class LoggedWatchTable {
     const auto first = entries_.lower_bound({slot, 0});
     return first != entries_.end() && first->first.slot == slot;
   }
-  // Whether `predicate` holds for a watch of that host that includes `digest`, or covers `slot` if
-  // that is nullopt, and that is abandoned for a connection which opened at `connect_time`.
-  bool HasAbandonedWatch(SlotId slot, uint64_t host_hash, std::optional<KeyDigest> digest,
-                         MonotonicTime connect_time,
+  // Whether `predicate` holds for a watch that includes `digest`, or covers `slot` if that is
+  // nullopt, and on which the block of `origin` may rely.
+  bool HasAbandonedWatch(SlotId slot, std::optional<KeyDigest> digest, const BlockOrigin& origin,
                          absl::FunctionRef<bool(const LoggedWatch&)> predicate);
   // The abandoned watches, each with an age that starts at 0 and that the caller maintains.
   absl::btree_map<LoggedWatchId, int>& abandoned_ages() { return abandoned_ages_; }
@@ -71,6 +89,11 @@ class LoggedWatchTable {
     LoggedWatch watch;  // `is_modified` is current only in `watcher`.
     std::unique_ptr<Watcher> watcher;
   };
+  struct LocalState {
+    std::optional<MonotonicTime> attach_time;  // Nullopt once the watch is abandoned.
+    std::optional<uint64_t> block_digest;
+    bool is_ended = false;
+  };
   using EntryMap = absl::btree_map<LoggedWatchId, Entry>;
   // The slot, the host hash, a watched key, and the watch number. Nullopt stands for every key.
   using IndexEntry = std::tuple<SlotId, uint64_t, std::optional<KeyDigest>, uint64_t>;
@@ -78,7 +101,7 @@ class LoggedWatchTable {
   static IndexEntry MakeIndexEntry(const LoggedWatch& watch, std::optional<KeyDigest> digest) {
     return {watch.id.slot, watch.host_hash, digest, watch.id.watch_number};
   }
-  bool IsAbandoned(LoggedWatchId id, MonotonicTime connect_time) const;
+  bool IsAbandonedFor(LoggedWatchId id, const BlockOrigin& origin) const;
   void AddWatch(const LoggedWatch& watch);
   EntryMap::iterator RemoveEntry(EntryMap::iterator entry);
 
@@ -86,8 +109,11 @@ class LoggedWatchTable {
   WatchTable objects_;
   EntryMap entries_;
   uint64_t size_bytes_ = 0;
+  uint64_t unapplied_bytes_ = 0;
+  absl::btree_map<uint64_t, uint64_t> host_bytes_;  // By host hash.
   absl::btree_set<IndexEntry> index_;
-  absl::btree_map<LoggedWatchId, MonotonicTime> attach_times_;
+  // Of the watches that this copy has logged or ended since it last began to write.
+  absl::btree_map<LoggedWatchId, LocalState> local_states_;
   absl::btree_map<LoggedWatchId, int> abandoned_ages_;  // The entries that are not attached.
 };
 

@@ -300,7 +300,7 @@ bool Transaction::HasLoggedWatches() const {
   return store_.core_.logged_watches.HasWatches(entry_.slot);
 }
 
-bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime connect_time,
+bool Transaction::HasModifiedAbandonedWatch(const BlockOrigin& origin,
                                             std::span<const KeyDigest> digests) {
   // The table knows the applied writes.
   const auto has_unapplied_change = [this](const WatchedKey& key) {
@@ -313,8 +313,7 @@ bool Transaction::HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime co
     return watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change);
   };
   const auto has_watch = [&](std::optional<KeyDigest> digest) {
-    return store_.core_.logged_watches.HasAbandonedWatch(entry_.slot, host_hash, digest,
-                                                         connect_time, is_modified);
+    return store_.core_.logged_watches.HasAbandonedWatch(entry_.slot, digest, origin, is_modified);
   };
   return has_watch(std::nullopt) || std::ranges::any_of(digests, has_watch);
 }

@@ -150,6 +150,10 @@ class Transaction {
   // Permits the use of `name`, a key of slot() that outlives the result. Fails with kUnavailable if
   // it conflicts with another transaction, or if one has seen it expire; the caller starts again.
   Result<Key> AddKey(std::string_view name);
+  // Unless it is null, `observer` gets the key of each call of AddKey from now on, before its use.
+  void ObserveAddedKeys(const std::function<void(const Key&)>* observer) {
+    added_key_observer_ = observer;
+  }
   // Whether one of `keys` has an ambiguous digest. Such a result of AddKey must pass VerifyKeyNames
   // before its use.
   bool HasAmbiguousDigest(std::span<const Key> keys) const;
@@ -192,10 +196,9 @@ class Transaction {
   bool IsModified(const KeyWatch& watch);
   // Whether the slot has any. See LoggedWatchTable.
   bool HasLoggedWatches() const;
-  // Whether one of them is from that host, includes one of `digests`, has been modified, and is
-  // abandoned for a connection that opened at `connect_time`. Call it before the first write.
-  bool HasModifiedAbandonedWatch(uint64_t host_hash, MonotonicTime connect_time,
-                                 std::span<const KeyDigest> digests);
+  // Whether one of them includes one of `digests`, has been modified, and may be the lost watch
+  // of the block of `origin`. Call it before the first write to those keys.
+  bool HasModifiedAbandonedWatch(const BlockOrigin& origin, std::span<const KeyDigest> digests);
 
   // ---- Slots that follow an outside source. See SourceTable.
 
@@ -382,6 +385,7 @@ class Transaction {
   std::vector<CommitEffect> effects_;
   uint64_t effect_bytes_ = 0;
   ObservedWrites* observed_writes_ = nullptr;
+  const std::function<void(const Key&)>* added_key_observer_ = nullptr;
   // For each verified ambiguous digest, the unique digest of the only key that may use it.
   absl::flat_hash_map<KeyDigest, KeyDigest> verified_digests_;
 };

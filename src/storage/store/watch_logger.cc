@@ -1,5 +1,6 @@
 #include "storage/store/watch_logger.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/serialization.h"
@@ -8,6 +9,9 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kAgeInterval = 1s;
+// A watch leaves room for this many others of its size, up to kMaxReservedBytes.
+constexpr uint64_t kReservedWatchCount = 256;
+constexpr uint64_t kMaxReservedBytes = kMaxLoggedWatchBytes / 4;
 
 }  // namespace
 
@@ -16,21 +20,28 @@ WatchLogger::WatchLogger(StoreCore& core, LogWriter& writer)
   scope_.Spawn(Run());
 }
 
-Result<LogAddress> WatchLogger::AddKeys(LoggedWatchId id, uint64_t host_hash,
-                                        std::span<const Key> keys) {
+// A host may take as much as it leaves free, so other hosts find room. Large watches reach that
+// limit first, so the small ones of the same host do too.
+Status WatchLogger::CheckCapacity(uint64_t host_hash, uint64_t watch_bytes) const {
+  const LoggedWatchTable& table = core_.logged_watches;
+  const uint64_t used_bytes = table.size_bytes() + table.unapplied_bytes();
+  const uint64_t host_bytes = table.GetHostBytes(host_hash) + table.unapplied_bytes();
+  const uint64_t reserved_bytes = std::min(kReservedWatchCount * watch_bytes, kMaxReservedBytes);
+  if (used_bytes + host_bytes + reserved_bytes <= kMaxLoggedWatchBytes) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "this host's open watches exceed its share of the shard's {} bytes; a watch "
+                   "whose connection closes without EXEC, DISCARD or UNWATCH stays open for {} s",
+                   kMaxLoggedWatchBytes, kAbandonedWatchLifetime / 1s);
+}
+
+LogAddress WatchLogger::AddKeys(LoggedWatchId id, uint64_t host_hash, std::span<const Key> keys) {
   PINKV_CHECK(core_.is_writing && core_.slots.GetAccess(id.slot) != SlotAccess::kNotOwned);
-  if (core_.logged_watches.size_bytes() >= kMaxLoggedWatchBytes) {
-    return MakeError(ErrorCode::kLimitExceeded,
-                     "the shard's open watches exceed {} bytes; a watch whose connection closes "
-                     "without EXEC, DISCARD or UNWATCH stays open for {} s",
-                     kMaxLoggedWatchBytes, kAbandonedWatchLifetime / 1s);
-  }
   WatchUpdate update{id.watch_number, host_hash, /*covers_slot=*/keys.empty(), {}};
   for (const Key& key : keys) {
     const KeyInfo info = writer_.FindNewestState(id.slot, key.digest).value_or(KeyInfo{});
     update.keys.push_back({key.digest, info.collection});
   }
-  core_.logged_watches.Attach(id);
+  core_.logged_watches.Attach(id.slot, update);
   return AppendUpdate(id.slot, update);
 }
 
@@ -44,6 +55,7 @@ void WatchLogger::EndWatch(LoggedWatchId id) {
       return deferred_ends_.push_back({id, writer_.stop_count()});
     case SlotAccess::kOwned:
     case SlotAccess::kLost:
+      core_.logged_watches.MarkEnded(id);
       AppendUpdate(id.slot, {.watch_number = id.watch_number});
   }
 }

@@ -9,16 +9,19 @@
 
 namespace pinkv {
 
-// Every checkpoint holds the watches. This is room for about 70,000 with one key each.
+// Every checkpoint holds the watches. This is room for about 70,000 with one key each, of which
+// one host can take half.
 inline constexpr uint64_t kMaxLoggedWatchBytes = 4 * kMiB;
 
 class WatchLogger {
  public:
   WatchLogger(StoreCore& core, LogWriter& writer);
 
+  // Fails with kLimitExceeded unless a watch of that host may grow to `watch_bytes`.
+  Status CheckCapacity(uint64_t host_hash, uint64_t watch_bytes) const;
   // Requires a writing store that has access to the slot. Without `keys`, the watch covers the
-  // slot. Returns the address at which it is applied, or fails with kLimitExceeded.
-  Result<LogAddress> AddKeys(LoggedWatchId id, uint64_t host_hash, std::span<const Key> keys);
+  // slot. Returns the address at which it is applied.
+  LogAddress AddKeys(LoggedWatchId id, uint64_t host_hash, std::span<const Key> keys);
   // Has no effect unless the store is writing.
   void EndWatch(LoggedWatchId id);
 

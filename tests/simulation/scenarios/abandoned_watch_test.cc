@@ -305,6 +305,44 @@ TEST(WatchScenario, BlockWhoseNullReplyWasLostIsAborted) {
   EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "EXECABORT");
 }
 
+// A client with a connection for each request does so.
+TEST(WatchScenario, OrderlyCloseAfterANullReplyEndsTheWatch) {
+  WatchScenario scenario("close after a null reply");
+  TestClient other_client = scenario.Connect();
+  const std::string write = "SET " + scenario.key + " outdated";
+  {
+    TestClient client = scenario.Watch(scenario.key);
+    scenario.Modify(scenario.key);
+    ASSERT_EQ(WatchScenario::CallBlock(client, write), "nil");
+    scenario.GetPrimary().disk().Stall(100ms);  // It delays the record that ends the watch.
+  }
+  scenario.RunFor(10ms);
+  EXPECT_EQ(WatchScenario::CallBlock(other_client, write), "[OK]");
+  scenario.FailOver();
+  EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "[OK]");
+}
+
+TEST(WatchScenario, WatchAbortsOnlyItsOwnBlockOnceThatIsKnown) {
+  WatchScenario scenario("blocks after a null reply");
+  const std::string script = "redis.call('SET',KEYS[1],ARGV[1])";
+  const std::string operands = " 1 " + scenario.key + " outdated";
+  const auto check_blocks = [&] {
+    EXPECT_EQ(scenario.OverwriteInBlock(scenario.key), "[OK]");
+    TestClient client = scenario.Connect();
+    EXPECT_EQ(WatchScenario::CallBlock(client, "EVAL " + script + operands), "EXECABORT");
+  };
+  TestClient idle_client = scenario.Watch(scenario.key);
+  const std::string sha = idle_client.Call("SCRIPT LOAD " + script);
+  scenario.Modify(scenario.key);
+  ASSERT_EQ(WatchScenario::CallBlock(idle_client, "EVALSHA " + sha + operands), "nil");
+  scenario.RunFor(2 * kMinHalfOpenWatchAge);
+  check_blocks();
+  scenario.simulation().network().ResetConnections(scenario.client_machine().host(),
+                                                   scenario.GetPrimary().name());
+  scenario.RunFor(10ms);
+  check_blocks();
+}
+
 // A multiplexing client sends its other calls whether or not it has received the reply.
 TEST(WatchScenario, LaterRequestsDoNotProveThatANullReplyArrived) {
   for (const std::string later_requests : {"PING\r\n", "MULTI\r\nPING\r\nEXEC\r\n"}) {
@@ -410,6 +448,47 @@ TEST(WatchScenario, WatchFailsWhileTheShardHasTooMany) {
   scenario.TakeCheckpoints();
   scenario.RunFor(kAbandonedWatchLifetime + 2s);
   scenario.Watch(keys);
+}
+
+TEST(WatchScenario, WatchesOfManySlotsLeaveRoomForSmallOnes) {
+  WatchScenario scenario("watches in every slot");
+  std::vector<std::string> requests;
+  for (int index = 0; index < 40'000; ++index) requests.push_back(fmt::format("WATCH {}", index));
+  std::erase_if(requests, [&](const std::string& request) {
+    return scenario.GetStore().GetSlotAccess(ComputeSlot(request.substr(6))) != SlotAccess::kOwned;
+  });
+  EXPECT_THAT(scenario.Connect().CallPipeline(requests), Each("OK"));
+  // Together they exceed kMaxLoggedWatchBytes. Their records are not applied one by one.
+  std::vector<TestClient> clients;
+  for (int count = 0; count < 20; ++count) clients.push_back(scenario.Connect());
+  for (TestClient& client : clients) {
+    for (const std::string& request : requests) client.Send(request);
+  }
+  for (TestClient& client : clients) {
+    for (size_t count = 0; count < requests.size(); ++count) client.Receive();
+  }
+  clients.clear();
+  for (int count = 0; count < 100; ++count) scenario.Watch(scenario.key);
+}
+
+TEST(WatchScenario, OneHostCannotUseUpTheWatchesOfAnother) {
+  WatchScenario scenario("a host that abandons its watches");
+  TestClient other_host_client = scenario.Connect(&scenario.simulation().AddMachine("other"));
+  std::string request;
+  for (const int key_count : {64, 16, 4, 1}) {
+    request = "WATCH";
+    for (int index = 0; index < key_count; ++index) {
+      request += " " + scenario.MakeKey(std::to_string(index));
+    }
+    for (int count = 0; scenario.Connect().Call(request) == "OK"; ++count) ASSERT_LT(count, 3000);
+  }
+  EXPECT_EQ(other_host_client.Call(request), "OK");
+
+  // A refused WATCH leaves no watch that would turn the redirect of a plain block into null.
+  TestClient client = scenario.Connect();
+  ASSERT_THAT(client.Call(request), HasSubstr("this host's open watches exceed"));
+  scenario.FailOver();
+  EXPECT_EQ(WatchScenario::CallBlock(client, "SET " + scenario.key + " 1"), "EXECABORT");
 }
 
 // A refusal would leave a watch that the client does not know of.

@@ -105,9 +105,31 @@ TEST_F(RequestOrderTest, WatchedBlockIsAbortedInsteadOfRedirected) {
               ElementsAre("OK", "QUEUED", "QUEUED", "nil"));
   EXPECT_EQ(executing_client.Call("EXEC"), "nil");
   EXPECT_THAT(other_slot_client.CallPipeline({"MULTI", "SET b 1", "EXEC"}),
-              ElementsAre("OK", StartsWith("MOVED"), StartsWith("EXECABORT")));
+              ElementsAre("OK", "QUEUED", "nil"));
   EXPECT_THAT(queuing_client.Call("WATCH b"), StartsWith("MOVED"));
   EXPECT_EQ(Connect(GetPrimary()).Call("GET b"), "nil");
+}
+
+// A client repeats it on the same connection, whose watch the first EXEC has ended.
+TEST_F(RequestOrderTest, WatchedBlockOnAnotherSlotGetsNullInsteadOfTryAgain) {
+  TestClient queuing_client = Connect(primary_);
+  TestClient executing_client = Connect(primary_);
+  ASSERT_THAT(queuing_client.CallPipeline({"WATCH b", "WATCH c"}), Each("OK"));
+  ASSERT_THAT(executing_client.CallPipeline({"WATCH b", "WATCH c", "MULTI", "SET b 1"}),
+              ElementsAre("OK", "OK", "OK", "QUEUED"));
+  GetNewestSession(primary_).port.FindStore()->PauseSlots(SlotSet(ComputeSlot("b")));
+  EXPECT_THAT(queuing_client.CallPipeline({"MULTI", "SET b 1", "EXEC"}),
+              ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_EQ(executing_client.Call("EXEC"), "nil");
+}
+
+TEST_F(RequestOrderTest, WatchedBlockForAnotherShardIsRedirectedUnlessItsWatchIsModified) {
+  TestClient client = Connect(primary_);
+  ASSERT_THAT(client.CallPipeline({"WATCH b", "SET b 1"}), Each("OK"));
+  EXPECT_THAT(client.CallPipeline({"MULTI", "SET a 1", "EXEC"}),
+              ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_THAT(client.CallPipeline({"WATCH b", "MULTI", "SET a 1", "EXEC"}),
+              ElementsAre("OK", "OK", StartsWith("MOVED"), StartsWith("EXECABORT")));
 }
 
 TEST_F(RequestOrderTest, WatchedBlockOnADeposedPrimaryIsAborted) {
