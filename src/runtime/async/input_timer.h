@@ -8,6 +8,9 @@
 
 namespace pinkv {
 
+// Of a longer time between two polls for input, the rest is a stall of this process.
+inline constexpr Duration kMaxPollInterval = 100ms;
+
 // Of the input that one successful receive has added.
 struct InputTimes {
   // Of its first and last byte. Bytes that waited in the kernel behind others count as having
@@ -19,7 +22,8 @@ struct InputTimes {
   Duration silence{};
   // The sum of the pauses before and within it.
   Duration pause_sum{};
-  bool is_throttled = false;  // The socket stopped reading, so the sender may have had to wait.
+  Duration sender_pause_sum{};  // The same without the stalls of this process.
+  bool is_throttled = false;    // The socket stopped reading, so the sender may have had to wait.
 };
 
 class InputTimer {
@@ -38,7 +42,10 @@ class InputTimer {
       unpublished_.first_arrival_time = arrival_time_;
       unpublished_.silence = std::max(empty_time_ - last_read_time_, Duration{});
     }
-    unpublished_.pause_sum += std::max(later_arrival_time_ - last_read_time_, Duration{});
+    const Duration pause = std::max(later_arrival_time_ - last_read_time_, Duration{});
+    const Duration unpolled_time = arrival_time_ - std::max(empty_time_, last_read_time_);
+    unpublished_.pause_sum += pause;
+    unpublished_.sender_pause_sum += pause - std::max(unpolled_time - kMaxPollInterval, Duration{});
     unpublished_.last_arrival_time = later_arrival_time_;
     unpublished_.read_time = last_read_time_ = now;
   }
@@ -57,6 +64,14 @@ class InputTimer {
   const InputTimes& published() const { return published_; }
   // Includes input that no receive has returned yet.
   MonotonicTime last_read_time() const { return last_read_time_; }
+  // The next two also include input that is still in the kernel.
+  MonotonicTime GetLastInputTime() const { return std::max(arrival_time_, last_read_time_); }
+  // InputTimes::silence of the next receive, or of the last one if nothing has arrived since.
+  Duration GetSilence() const {
+    if (has_unpublished_input_) return unpublished_.silence;
+    if (arrival_time_ > last_read_time_) return std::max(empty_time_ - last_read_time_, Duration{});
+    return published_.silence;
+  }
 
  private:
   InputTimes published_;

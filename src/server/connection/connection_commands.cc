@@ -161,7 +161,9 @@ Task<Status> HandleSelect(ServerRequest& request) {
 
 template <bool AllowsReplicaReads>
 Task<Status> HandleReadMode(ServerRequest& request) {
-  request.session.allows_replica_reads = AllowsReplicaReads;
+  ClientSession& session = request.session;
+  if (AllowsReplicaReads && !session.allows_replica_reads) session.replies.AllowReplicaReads();
+  session.allows_replica_reads = AllowsReplicaReads;
   return HandleNoOperation(request);
 }
 

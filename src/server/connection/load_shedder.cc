@@ -9,11 +9,10 @@
 namespace pinkv {
 namespace {
 
-// Each pause within a pipeline shortens the required one by this fraction of its length, so a
-// pipeline ends after about a second of pauses.
-constexpr int kRequiredPauseDivisor = 4;
+// Each pause behind an unanswered request takes this fraction of its length from the credit.
+constexpr int kPauseCreditDivisor = 4;
 // Such a client has sent for kPipelineEndGap without waiting for its replies.
-constexpr Duration kMaxMultiplexerPause = kPipelineEndGap - kPipelineEndGap / kRequiredPauseDivisor;
+constexpr Duration kMaxMultiplexerCredit = kPipelineEndGap - kPipelineEndGap / kPauseCreditDivisor;
 // InputTimes::silence omits the time since the last poll for input.
 constexpr Duration kHoldMargin = 10ms;
 // A client that waits for a refusal sends nothing else, which spares a saturated loop.
@@ -41,11 +40,11 @@ OverloadDetector& LoadShedder::GetDetector() const {
   return port_.executor.admission().overload_detector();
 }
 
-bool LoadShedder::IsMultiplexer() const { return required_pause_ <= kMaxMultiplexerPause; }
+bool LoadShedder::IsMultiplexer() const { return pause_credit_ <= kMaxMultiplexerCredit; }
 
 // Unless more input arrives.
 MonotonicTime LoadShedder::GetPipelineEndTime() const {
-  return timer_->published().read_time + required_pause_ + kHoldMargin;
+  return timer_->published().read_time + pauses_.GetRequiredPause() + kHoldMargin;
 }
 
 void LoadShedder::EndWaitForInput() {
@@ -66,31 +65,36 @@ void LoadShedder::EndReceive() {
   if (partial_request_bytes_ == 0) {
     if (!refused_slots_.empty()) [[unlikely]]
       EndRefusals(times);
-    UpdateRequiredPause(times);
+    CountPauses(times);
     starts_pipeline_ = !has_unanswered_requests_;
     is_batch_refused_ = false;
   }
   // The rest of a refused pipeline has released the refusal, and may get none of its own.
-  if (!refused_slots_.empty() && has_unanswered_requests_ && !IsMultiplexer()) [[unlikely]]
+  if (!refused_slots_.empty() && has_unanswered_requests_ && !pauses_.IsExhausted()) [[unlikely]]
     replies_.HoldRunningReply(GetPipelineEndTime());
   sent_reply_count_at_receive_ = replies_.CountSentReplies();
 }
 
-// A pause that ends with nothing outstanding restores the required one, so that the short stalls of
-// many pipelines do not add up.
-void LoadShedder::UpdateRequiredPause(const InputTimes& times) {
+void LoadShedder::CountPauses(const InputTimes& times) {
   Duration pause_sum = times.pause_sum;
   if (!has_unanswered_requests_ && refused_slots_.empty()) {
     // Any later part of the input has arrived behind an unanswered one.
     pause_sum = std::min(pause_sum, times.last_arrival_time - times.first_arrival_time);
-    required_pause_ = std::min(required_pause_ + times.pause_sum - pause_sum, kPipelineEndGap);
+    pause_credit_ = std::min(pause_credit_ + times.pause_sum - pause_sum, kPipelineEndGap);
+    // Refusals answer all requests of a multiplexer at once. If a new pipeline began there, its
+    // slots would stay refused for most of the overload.
+    const bool is_refused_multiplexer =
+        pauses_.IsExhausted() && IsMultiplexer() &&
+        times.first_arrival_time < last_refusal_time_ + kMaxPipelinePauseSum;
+    if (!is_refused_multiplexer) pauses_ = {};
   }
   if (times.is_throttled) return;
-  required_pause_ -= std::min(required_pause_, pause_sum / kRequiredPauseDivisor);
+  pause_credit_ -= std::min(pause_credit_, pause_sum / kPauseCreditDivisor);
+  pauses_.AddPauses(std::min(pause_sum, times.sender_pause_sum));
 }
 
 void LoadShedder::EndRefusals(const InputTimes& times) {
-  if (times.silence < required_pause_) return;
+  if (times.silence < pauses_.GetRequiredPause()) return;
   const bool is_new_input = times.first_arrival_time >= send_time_at_wait_end_;
   const uint64_t sent_count =
       is_new_input ? sent_reply_count_at_wait_end_ : sent_reply_count_at_receive_;
@@ -222,7 +226,8 @@ void LoadShedder::RecordRefusal(std::optional<SlotId> slot, const Refusal& refus
   if (is_batch_refused_ || !slot || !refused_slots_.Contains(*slot)) {
     refused_slots_.AddRefusal(slot, replies_.CountSentReplies() + replies_.reply_count());
   }
-  if (required_pause_ == 0s) return;
+  last_refusal_time_ = port_.context.runtime.Now();
+  if (pauses_.IsExhausted()) return;
   MonotonicTime deadline = GetPipelineEndTime();
   if (is_input_late_ && !IsMultiplexer()) {
     deadline = std::max(deadline, timer_->published().first_arrival_time + kLateRefusalDelay);

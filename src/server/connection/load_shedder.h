@@ -9,10 +9,9 @@
 //   - If only the disk is late, a multiplexer or a single request is refused only if it would read.
 //
 // The rule of pipeline order in pipeline_refusals.h applies. Such a refusal is never that of a held
-// reply, and it must not hold the replies of a multiplexer, so its pipeline is tracked here. It
-// covers the later requests on its slot until it has been sent, and the input has then resumed
-// after a pause of `required_pause_`. To let an immediate retry through, the last refusal is held
-// for that pause. More input releases it, and has its first reply held instead. See
+// reply, and it must not hold the replies of a multiplexer, so the states of pipeline_end.h are
+// tracked here. To let an immediate retry through, the last refusal is held until its pipeline
+// ends. More input releases it, and has its first reply held instead. See
 // journal/admission-control.md.
 #pragma once
 
@@ -67,7 +66,7 @@ class LoadShedder {
   bool IsMultiplexer() const;
   MonotonicTime GetPipelineEndTime() const;
   bool MayReadDisk(const Request& request) const;
-  void UpdateRequiredPause(const InputTimes& times);
+  void CountPauses(const InputTimes& times);
   void EndRefusals(const InputTimes& times);
   MonotonicTime EstimateArrivalTime() const;
   Duration EstimateDiskDelay(MonotonicTime now);
@@ -80,7 +79,10 @@ class LoadShedder {
   ReplyQueue& replies_;
   const InputTimer* const timer_;  // Null if nothing is refused.
   const uint64_t client_id_;
-  Duration required_pause_ = kPipelineEndGap;
+  // Falls with the pauses behind unanswered requests, and rises with the others. See IsMultiplexer.
+  Duration pause_credit_ = kPipelineEndGap;
+  PipelinePauses pauses_;  // Of the current pipeline.
+  MonotonicTime last_refusal_time_ = MonotonicTime::min();
   size_t partial_request_bytes_ = 0;
   // The size of the input at the last receive, and of its part that follows the last batch.
   size_t received_bytes_ = 0;

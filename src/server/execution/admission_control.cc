@@ -43,6 +43,7 @@ std::optional<Refusal> RepeatEarlierRefusal(ClientState& client, std::optional<S
   if (earlier == nullptr) [[likely]]
     return std::nullopt;
   Refusal refusal = *earlier;
+  refusal.is_repetition = true;
   // The retry of a replica read goes to the primary, so it need not be told from its pipeline.
   client.RecordRefusal(slot, refusal, /*starts_draining=*/role == ServingRole::kPrimary);
   return refusal;

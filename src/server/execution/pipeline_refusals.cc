@@ -8,9 +8,6 @@ namespace {
 
 // A map node and its message.
 constexpr size_t kBytesPerRefusal = 160;
-// A multiplexing client may never pause for kPipelineEndGap. Each pause shortens the required one
-// by this fraction of its length, so draining ends after about a second of pauses.
-constexpr int kDrainGapDivisor = 4;
 
 const Refusal& GetShardRefusal() {
   static const Refusal kRefusal =
@@ -23,9 +20,10 @@ const Refusal& GetShardRefusal() {
 void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, Refusal refusal,
                                   uint64_t reply_number, bool starts_draining) {
   last_reply_number_ = std::max(last_reply_number_, reply_number);
-  UpdateIdleTime();
+  idle_start_time_.reset();
   is_draining_ |= starts_draining || !refusal.is_redirect;
-  last_expiry_idle_time_ = idle_time_ + kPipelineEndGap;
+  last_expiry_idle_time_ = idle_time_ + kMaxPipelinePauseSum;
+  const bool is_repetition = refusal.is_repetition;
   if (!refusals_.contains(slot) &&
       !reservation_.TryResize((refusals_.size() + 1) * kBytesPerRefusal)) {
     slot.reset();
@@ -38,6 +36,7 @@ void PipelineRefusals::AddRefusal(std::optional<SlotId> slot, Refusal refusal,
     entry.original_reply_count = std::max(entry.original_reply_count, reply_number + 1);
   }
   entry.expiry_idle_time = last_expiry_idle_time_;
+  if (!is_repetition) entry.replica_expiry_idle_time = last_expiry_idle_time_;
 }
 
 void PipelineRefusals::AddRefusalOfHeldReplies(SlotId slot, Refusal refusal,
@@ -67,18 +66,21 @@ const Refusal* PipelineRefusals::FindRefusal(std::optional<SlotId> slot, Serving
   return slot || !is_draining_ ? nullptr : &GetShardRefusal();
 }
 
-// A former primary redirects writes and serves reads of one slot for as long as both arrive.
 bool PipelineRefusals::CoversRequest(const Entry& entry, ServingRole role) const {
+  const bool may_drain = is_draining_ || role == ServingRole::kPrimary;
   return entry.reply_count > sent_reply_count_at_input_ ||
-         (idle_time_ < entry.expiry_idle_time && (is_draining_ || role == ServingRole::kPrimary));
+         idle_time_ < (may_drain ? entry.expiry_idle_time : entry.replica_expiry_idle_time);
 }
 
 void PipelineRefusals::RenewRedirects(const Endpoint& own_endpoint) {
-  UpdateIdleTime(kExpiredRefusalRetention);
+  if (!empty()) UpdateIdleState();
   if (!idle_start_time_) return;
+  if (executor_.Now() - GetSilenceStartTime(*idle_start_time_) >= kPipelineEndGap) {
+    idle_time_ += kMaxPipelinePauseSum;
+  }
   idle_start_time_.reset();
   is_renewed_ = true;
-  last_expiry_idle_time_ = idle_time_ + kPipelineEndGap;
+  last_expiry_idle_time_ = idle_time_ + kMaxPipelinePauseSum;
   for (auto& [slot, entry] : refusals_) {
     if (!entry.refusal.is_redirect) continue;
     entry.expiry_idle_time = last_expiry_idle_time_;
@@ -86,32 +88,42 @@ void PipelineRefusals::RenewRedirects(const Endpoint& own_endpoint) {
   }
 }
 
+void PipelineRefusals::AllowReplicaReads() {
+  for (auto& [slot, entry] : refusals_) entry.replica_expiry_idle_time = {};
+}
+
 void PipelineRefusals::BeginReceive(bool has_partial_request) {
   receive_start_time_ = executor_.Now();
   has_partial_request_ = has_partial_request;
+  if (empty()) [[likely]]
+    return;
   // The next input may be there already, and would then withdraw the deadline.
-  if (is_draining_ && drain_gap_ == 0s) FinishDraining();
-  if (!empty()) UpdateIdleTime();
+  if (is_draining_ && drain_pauses_.IsExhausted()) FinishDraining();
+  UpdateIdleState();
+  RemoveRefusalsIfExpired();
 }
 
 void PipelineRefusals::EndReceive() {
-  if (!has_partial_request_) {
-    sent_reply_count_at_input_ = sent_reply_count_;
-    CountInputPauses(executor_.Now() - *receive_start_time_);
+  if (!has_partial_request_) sent_reply_count_at_input_ = sent_reply_count_;
+  if (is_draining_) CountInputPauses(EstimatePause(*receive_start_time_));
+  if (idle_start_time_) {
+    idle_time_ += MeasureSilence(*idle_start_time_) >= kPipelineEndGap
+                      ? kMaxPipelinePauseSum
+                      : EstimatePause(*idle_start_time_);
+    RemoveRefusalsIfExpired();
   }
-  if (!empty()) UpdateIdleTime();
   is_renewed_ = false;
   receive_start_time_.reset();
   idle_start_time_.reset();
 }
 
 void PipelineRefusals::CountInputPauses(Duration pause_sum) {
-  if (!is_draining_ || has_partial_request_) return;
-  drain_gap_ -= std::min(drain_gap_, pause_sum / kDrainGapDivisor);
+  if (is_draining_ && !has_partial_request_) drain_pauses_.AddPauses(pause_sum);
 }
 
 MonotonicTime PipelineRefusals::GetDrainDeadline() const {
-  return receive_start_time_ ? *receive_start_time_ + drain_gap_ : kNoDeadline;
+  if (!receive_start_time_) return kNoDeadline;
+  return GetSilenceStartTime(*receive_start_time_) + drain_pauses_.GetRequiredPause();
 }
 
 void PipelineRefusals::FinishDraining() {
@@ -122,21 +134,44 @@ void PipelineRefusals::FinishDraining() {
   for (auto& [slot, entry] : refusals_) entry.reply_count = entry.original_reply_count;
 }
 
-void PipelineRefusals::UpdateIdleTime(Duration retention) {
+bool PipelineRefusals::IsIdle() const {
+  return receive_start_time_ && !has_partial_request_ && !is_draining_ && !is_renewed_ &&
+         sent_reply_count_ > last_reply_number_;
+}
+
+void PipelineRefusals::UpdateIdleState() {
+  if (!IsIdle()) return idle_start_time_.reset();
   const MonotonicTime now = executor_.Now();
-  if (idle_start_time_) idle_time_ += now - *idle_start_time_;
-  idle_start_time_.reset();
-  if (!receive_start_time_ || has_partial_request_ || is_draining_ || is_renewed_ ||
-      sent_reply_count_ <= last_reply_number_) {
-    return;
+  if (!idle_start_time_) idle_start_time_ = now;
+  if (now - GetSilenceStartTime(*idle_start_time_) >= kPipelineEndGap + kExpiredRefusalRetention) {
+    RemoveRefusals();
   }
-  if (idle_time_ < last_expiry_idle_time_ + retention) {
-    idle_start_time_ = now;
-    return;
-  }
+}
+
+Duration PipelineRefusals::MeasureSilence(MonotonicTime start_time) const {
+  const Duration wait_time = executor_.Now() - start_time;
+  return timer_ != nullptr ? std::min(wait_time, timer_->GetSilence()) : wait_time;
+}
+
+Duration PipelineRefusals::EstimatePause(MonotonicTime start_time) const {
+  return std::min(executor_.Now() - start_time, MeasureSilence(start_time) + kMaxPollInterval);
+}
+
+// The socket may have input that it does not return yet, such as a part of a TLS record.
+MonotonicTime PipelineRefusals::GetSilenceStartTime(MonotonicTime wait_start_time) const {
+  return timer_ != nullptr ? std::max(wait_start_time, timer_->GetLastInputTime())
+                           : wait_start_time;
+}
+
+void PipelineRefusals::RemoveRefusalsIfExpired() {
+  if (idle_start_time_ && idle_time_ >= last_expiry_idle_time_) RemoveRefusals();
+}
+
+void PipelineRefusals::RemoveRefusals() {
   refusals_.clear();
   reservation_.Resize(0);
-  drain_gap_ = kPipelineEndGap;
+  idle_start_time_.reset();
+  drain_pauses_ = {};
   has_drained_ = false;
 }
 

@@ -8,10 +8,8 @@
 //   - Executed, with a held reply: FindRefusalOfHeldReply, before that is sent. It must be a read,
 //     so a held reply is never refused while a later write of the connection may commit.
 //
-// RESP does not mark the end of a pipeline. A request belongs to that of a refusal if it began to
-// arrive before the refusal was sent, or before the connection has been idle for kPipelineEndGap
-// since. To tell a retry from the rest of the pipeline, the connection drains its input: it holds
-// its replies until the input pauses. See journal/bug-008-pipeline-runs-after-refusal.md.
+// pipeline_end.h defines the end of a pipeline. To tell a retry from its remainder, the connection
+// drains its input: it holds its replies until the input pauses.
 //
 // A refusal that a primary repeats waits for the commits of other slots, so a busy slot may always
 // have an unsent one. Those stop counting when the input has been drained for the second time.
@@ -22,12 +20,12 @@
 
 #include "base/memory_quota.h"
 #include "cluster/election/replicator.h"
+#include "runtime/async/input_timer.h"
+#include "server/execution/pipeline_end.h"
 #include "server/execution/refusal.h"
 
 namespace pinkv {
 
-// Exceeds TCP's minimum retransmission timeout.
-inline constexpr Duration kPipelineEndGap = 250ms;
 // How long a connection without input keeps its expired refusals, for RenewRedirects. Clients have
 // refreshed their slot maps by then.
 inline constexpr Duration kExpiredRefusalRetention = 5s;
@@ -35,8 +33,9 @@ inline constexpr Duration kExpiredRefusalRetention = 5s;
 // Replies are numbered from 0. A `slot` of nullopt stands for a request on the whole shard.
 class PipelineRefusals {
  public:
-  PipelineRefusals(Executor& executor, MemoryQuota& quota)
-      : executor_(executor), reservation_(quota) {}
+  // `timer` is that of the connection's socket, and may be null.
+  PipelineRefusals(Executor& executor, MemoryQuota& quota, const InputTimer* timer)
+      : executor_(executor), timer_(timer), reservation_(quota) {}
 
   bool empty() const { return refusals_.empty(); }
   // `starts_draining` marks a refusal that a primary only repeats. Any refusal but a redirect
@@ -54,6 +53,9 @@ class PipelineRefusals {
   // targets may be gone by then, so they name `own_endpoint` instead.
   void RenewRedirects(const Endpoint& own_endpoint);
 
+  // For READONLY, with which a client answers the redirect of a read.
+  void AllowReplicaReads();
+
   // Called around each wait for input.
   void BeginReceive(bool has_partial_request);
   void EndReceive();
@@ -62,11 +64,11 @@ class PipelineRefusals {
   // Called with the number of replies sent so far, and periodically unless empty().
   void RecordSentReplies(uint64_t reply_count) {
     sent_reply_count_ = reply_count;
-    if (!empty()) UpdateIdleTime(kExpiredRefusalRetention);
+    if (!empty()) UpdateIdleState();
   }
 
   bool is_draining() const { return is_draining_; }
-  // While is_draining(), replies are held until this time. BeginReceive may advance it.
+  // While is_draining(), replies are held until this time. Input may advance it.
   MonotonicTime GetDrainDeadline() const;
   // Called at that deadline. It has no effect within a request.
   void FinishDraining();
@@ -79,13 +81,26 @@ class PipelineRefusals {
     uint64_t original_reply_count = 0;  // The same without the primary's repetitions.
     uint64_t held_reply_end = 0;        // It replaces the held reads with a lower number.
     Duration expiry_idle_time;
+    // For what a replica could execute. A repetition does not extend it: without draining, a busy
+    // slot would be redirected forever.
+    Duration replica_expiry_idle_time{};
   };
 
   bool CoversRequest(const Entry& entry, ServingRole role) const;
-  // Removes the refusals once all have been expired for `retention`.
-  void UpdateIdleTime(Duration retention = {});
+  // Whether every refusal is sent, and the connection waits for a new request.
+  bool IsIdle() const;
+  // Starts or stops the idle time, and removes the refusals after kExpiredRefusalRetention.
+  void UpdateIdleState();
+  // Called when input ends a wait that began at `start_time`. The first result is the time that the
+  // sender is known to have paused for, and the second an estimate.
+  Duration MeasureSilence(MonotonicTime start_time) const;
+  Duration EstimatePause(MonotonicTime start_time) const;
+  MonotonicTime GetSilenceStartTime(MonotonicTime wait_start_time) const;
+  void RemoveRefusalsIfExpired();
+  void RemoveRefusals();
 
   Executor& executor_;
+  const InputTimer* const timer_;
   std::map<std::optional<SlotId>, Entry> refusals_;
   MemoryReservation reservation_;
   uint64_t last_reply_number_ = 0;  // The maximum in `refusals_`.
@@ -95,13 +110,13 @@ class PipelineRefusals {
   uint64_t sent_reply_count_at_input_ = 0;
   std::optional<MonotonicTime> receive_start_time_;
   bool has_partial_request_ = false;
-  // The total wait for a new request while every refusal was sent.
+  // The sum of the pauses while IsIdle(). One that ends a pipeline counts as kMaxPipelinePauseSum.
   Duration idle_time_{};
   std::optional<MonotonicTime> idle_start_time_;
   bool is_renewed_ = false;  // Idle time does not count until the next input.
   bool is_draining_ = false;
   bool has_drained_ = false;  // Since `refusals_` was last empty.
-  Duration drain_gap_ = kPipelineEndGap;
+  PipelinePauses drain_pauses_;
 };
 
 }  // namespace pinkv

@@ -17,6 +17,7 @@ struct Refusal {
   std::string message;       // The reply, with its code.
   bool is_redirect = false;  // MOVED instead of TRYAGAIN.
   bool is_overload = false;
+  bool is_repetition = false;  // Its only cause is an earlier refusal of the pipeline.
 };
 
 // It has one text for every cause, because ioredis repeats a pipeline only if its errors are equal.

@@ -305,7 +305,20 @@ TEST_F(RequestOrderTest, ReplicaReadDoesNotOvertakeARedirectedWrite) {
   simulation_.network().options().fragmentation_probability = 0;
   EXPECT_THAT(client.CallPipeline({"SET b 1", "GET b", "GET c"}),
               ElementsAre(StartsWith("MOVED"), StartsWith("MOVED"), "nil"));
+  // It may be the rest of that pipeline.
+  EXPECT_THAT(client.Call("GET b"), StartsWith("MOVED"));
+  simulation_.RunFor(kPipelineEndGap);
   EXPECT_EQ(client.Call("GET b"), "nil");
+}
+
+TEST_F(RequestOrderTest, ReplicaServesABusySlotAgainAfterARedirectedWrite) {
+  TestClient client = Connect(GetReplica());
+  ASSERT_THAT(client.Call("GET b"), StartsWith("MOVED"));
+  ASSERT_EQ(client.Call("READONLY"), "OK");
+  EXPECT_EQ(client.Call("GET b"), "nil");
+  ASSERT_THAT(client.Call("SET b 1"), StartsWith("MOVED"));
+  const MonotonicTime start_time = machine_.Now();
+  while (client.Call("GET b") != "nil") ASSERT_LT(machine_.Now() - start_time, 1s);
 }
 
 }  // namespace
