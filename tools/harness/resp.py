@@ -91,7 +91,8 @@ class Connection:
             case "+":
                 return text.decode(errors="replace")
             case "-":
-                return ReplyError(text.decode(errors="replace"))
+                # A node adds this prefix to the refusals of a client that may be phpredis.
+                return ReplyError(text.removeprefix(b"CLUSTERDOWN-").decode(errors="replace"))
             case ":":
                 return int(text)
             case ",":

@@ -5,6 +5,7 @@
 #include "server/commands/errors.h"
 #include "server/connection/request_dispatch.h"
 #include "server/connection/script_commands.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv {
 namespace {
@@ -79,7 +80,12 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
   }
   if (!request.keys.empty()) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
-    if (Status routed = co_await RequireLocalRoute(session, request.slot, is_write); !routed) {
+    // An exception for this request would leave phpredis inside MULTI, so EXEC gets the refusal.
+    Status routed;
+    if (!session.replies.may_be_phpredis()) {
+      routed = co_await RequireLocalRoute(session, request.slot, is_write);
+    }
+    if (!routed) {
       if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) co_return routed;
       block.is_aborted = true;
     }
@@ -166,6 +172,12 @@ Task<Status> HandleDiscard(ServerRequest& request) {
   co_return {};
 }
 
+// phpredis reports a WATCH as successful after any error for which it does not throw.
+std::unexpected<Error> MakeWatchError(const ClientSession& session, const Error& cause) {
+  return MakeUserError(fmt::format(
+      "{}ERR {}", session.replies.may_be_phpredis() ? kPhpredisRefusalPrefix : "", cause.message));
+}
+
 // The reply waits for the record, so every later primary of the slot knows of the watch. After a
 // refusal, the client would not expect the watch, and a plain block could get a null reply.
 Status LogWatch(ServerRequest& request) {
@@ -175,7 +187,7 @@ Status LogWatch(ServerRequest& request) {
   }
   const Result<LogAddress> address =
       request.session.watch->LogKeys(request.slot, request.keys, request.session.ComputeHostHash());
-  if (!address) return MakeUserError("ERR " + address.error().message);
+  if (!address) return MakeWatchError(request.session, address.error());
   request.condition = {.barrier = copy.replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .slot = request.slot,
                        .kind = ReplyCondition::kWrite,
@@ -213,7 +225,7 @@ Task<Status> HandleWatch(ServerRequest& request) {
   // The keys before a failure stay watched.
   for (const Key& key : request.keys) {
     if (const Status status = session.watch->Add(request.slot, key); !status) {
-      co_return MakeUserError("ERR " + status.error().message);
+      co_return MakeWatchError(session, status.error());
     }
     CO_RETURN_IF_ERROR(co_await PaceLoop(request));
   }

@@ -160,6 +160,9 @@ Result<bool> ReplyParser::ParseNode(std::string_view input) {
     node.integer = line == "t";
   } else if (type == ReplyType::kNull && !line.empty()) {
     return reject("invalid null");
+  } else if (type == ReplyType::kError && line.starts_with(kPhpredisRefusalPrefix)) {
+    node.text_offset += kPhpredisRefusalPrefix.size();
+    node.text_size -= kPhpredisRefusalPrefix.size();
   }
   nodes_.push_back(node);
   offset_ = end_offset;

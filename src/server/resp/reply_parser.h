@@ -14,6 +14,10 @@
 
 namespace pinkv {
 
+// A node adds it to the TRYAGAIN or TRYAGAINLATER of a client that may be phpredis. ReplyParser
+// removes it.
+inline constexpr std::string_view kPhpredisRefusalPrefix = "CLUSTERDOWN-";
+
 // Appends one command, as an array of bulk strings.
 void AppendRequest(std::string& output, std::span<const std::string_view> arguments);
 inline void AppendRequest(std::string& output, std::initializer_list<std::string_view> arguments) {

@@ -1,0 +1,28 @@
+// Recognizes the connections that may belong to phpredis, which does not identify itself.
+//
+// That client returns false for TRYAGAIN, as for a missing key, and Laravel takes a refused job for
+// a stored one. It throws for an error that starts with CLUSTERDOWN, so such a connection gets its
+// refusals with kPhpredisRefusalPrefix. Other clients compare the whole code, and report an error.
+// See journal/bug-410-phpredis-takes-a-refusal-for-false.md.
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "server/connection/client_session.h"
+
+namespace pinkv {
+
+// Whether phpredis could have sent `request`, which has not started, after the connection's earlier
+// ones. It sends one request at a time, in RESP2, and its first has an upper-case name.
+inline bool MayComeFromPhpredis(const ClientSession& session, const Request& request) {
+  const bool is_first_request = session.replies.CountSentReplies() == 0;
+  return session.replies.reply_count() == 0 && session.socket.input().empty() &&
+         session.protocol == Protocol::kResp2 &&
+         (session.library_name.empty() ? session.name.empty()
+                                       : session.library_name.starts_with("phpredis")) &&
+         !(is_first_request && std::ranges::any_of(request.arguments[0], absl::ascii_islower));
+}
+
+}  // namespace pinkv
