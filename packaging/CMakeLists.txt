@@ -1,4 +1,5 @@
 install(FILES alerts.yml dashboard.json pinkv.toml DESTINATION share/pinkv)
+install(FILES ../clients/pinkv_celery.py DESTINATION share/pinkv/python)
 install(FILES ../README.md DESTINATION share/doc/pinkv)
 install(DIRECTORY ../docs DESTINATION share/doc/pinkv)
 

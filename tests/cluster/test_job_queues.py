@@ -1,10 +1,12 @@
 """Queue libraries deliver everything that they have accepted, while their slot moves."""
 
+import json
 import os
 import signal
 import subprocess
 import threading
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -101,6 +103,54 @@ def test_celery_loses_no_job(cluster):
         queue.queued.clear()
         queue.finished.clear()
         with queue.run_process("produce"):
+            queue.wait_for_progress()
+        queue.wait_until_drained()
+
+
+@pytest.mark.conda
+def test_celery_keeps_a_job_that_it_cannot_record_and_restores_jobs_without_watch(cluster):
+    index_key = HASH_TAG + "unacked_index"
+    with cluster.connect_to_primary(HASH_TAG) as connection:
+        read_statistics = partial(connection.execute_command, "INFO", "ALL")
+        queue = JobQueue(cluster, CELERY)
+        with queue.run_process("produce"):
+            wait_until(lambda: len(queue.queued) > 20, "jobs are queued")
+        # As if a worker had taken this job and had died long ago.
+        message = json.loads(connection.execute_command("RPOP", HASH_TAG + "celery"))
+        entry = json.dumps([message, "", "celery"])
+        connection.execute_command("HSET", HASH_TAG + "unacked", "tag", entry)
+        connection.execute_command("ZADD", index_key, 1, "tag")
+        with queue.run_process("work"):
+            queue.wait_until_drained()
+            assert b"cmdstat_watch" not in read_statistics()
+
+            wait_until(lambda: not connection.execute_command("EXISTS", index_key), "all are done")
+            connection.execute_command("SET", index_key, "not a sorted set")
+            queue.queued.clear()
+            queue.finished.clear()
+            with queue.run_process("produce"):
+                wait_until(
+                    lambda: connection.execute_command("HLEN", HASH_TAG + "unacked"),
+                    "the worker has tried to record a job",
+                )
+                connection.execute_command("DEL", index_key)
+            queue.wait_until_drained()
+
+
+@pytest.mark.parametrize(
+    "command",
+    [LARAVEL, pytest.param(CELERY, marks=pytest.mark.conda)],
+    ids=["laravel", "celery"],
+)
+def test_no_job_is_lost_in_an_overload(cluster, command):
+    flags = (
+        f"--workload=top100 --slots={SLOT}-{SLOT} --members=2000 --keys=1000 --threads=1 "
+        "--connections=900 --pipeline=64 --duration=10s --skip-read-back"
+    )
+    with start_workers(cluster, command) as queue:
+        with queue.run_process("produce"):
+            queue.wait_for_progress()
+            cluster.start_load(*flags.split()).wait_for_report(check=False)
             queue.wait_for_progress()
         queue.wait_until_drained()
 

@@ -10,54 +10,21 @@ import select
 import signal
 import sys
 import threading
+from contextlib import suppress
+from pathlib import Path
 
-import redis
 from celery import Celery
-from kombu.transport import redis as redis_transport
-from redis.backoff import ConstantBackoff
-from redis.retry import Retry
+from kombu.exceptions import OperationalError
 
-PREFIX = "{jobs}"
+sys.path.append(str(Path(__file__).parents[3] / "clients"))
 # Celery's own output goes to standard error.
 OUTPUT_DESCRIPTOR = os.dup(1)
 os.dup2(2, 1)
-SEEDS = [redis.cluster.ClusterNode(*seed.split(":")) for seed in sys.argv[2:]]
 
-
-class PrimaryConnection(redis.Connection):
-    """Connects to the primary of PREFIX, and again after a redirect."""
-
-    def _connect(self):
-        try:
-            with redis.RedisCluster(startup_nodes=SEEDS, socket_timeout=1) as cluster:
-                primary = cluster.get_node_from_key(PREFIX)
-        except redis.exceptions.RedisClusterException as error:
-            raise OSError(str(error)) from error
-        self.host, self.port = primary.host, primary.port
-        return super()._connect()
-
-    def read_response(self, *arguments, **options):
-        try:
-            return super().read_response(*arguments, **options)
-        except (redis.exceptions.MovedError, redis.exceptions.TryAgainError) as error:
-            self.disconnect()
-            raise redis.ConnectionError(str(error)) from error
-
-
-class Transport(redis_transport.Transport):
-    class Channel(redis_transport.Channel):
-        connection_class = PrimaryConnection
-
-        # A worker stops polling if a retry hides the failure of an asynchronous connection.
-        def _connparams(self, asynchronous=False):
-            retry = Retry(ConstantBackoff(0.1), retries=0 if asynchronous else 100)
-            return super()._connparams(asynchronous) | {"retry": retry}
-
-
-app = Celery("jobs", broker="redis://")
+app = Celery("jobs", broker=f"redis://{sys.argv[2]}")
 app.conf.update(
-    broker_transport=Transport,
-    broker_transport_options={"global_keyprefix": PREFIX, "visibility_timeout": 5},
+    broker_transport="pinkv_celery:Transport",
+    broker_transport_options={"seeds": sys.argv[3:], "visibility_timeout": 5},
     task_acks_late=True,
 )
 
@@ -79,5 +46,6 @@ else:
     for number in itertools.count(1):
         if select.select([sys.stdin], [], [], 0.005)[0]:
             break
-        print_number.delay(number)
-        print_number(number)
+        with suppress(OperationalError):
+            print_number.delay(number)
+            print_number(number)
