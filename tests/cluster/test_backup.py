@@ -113,6 +113,15 @@ def test_restore_replaces_keys_only_on_request(cluster, tmp_path):
     assert_data(cluster)
 
 
+def test_restore_revives_no_watch(cluster, tmp_path):
+    with cluster.connect_to_primary("cart") as connection:
+        connection.execute_pipeline([["WATCH", "cart"], ["SET", "cart", 1]])
+        create_backup(cluster, tmp_path)
+        connection.execute_command("UNWATCH")
+        cluster.run_admin_command("restore", "--input-dir", tmp_path, "--replace")
+        assert connection.execute_pipeline([["MULTI"], ["INCR", "cart"], ["EXEC"]])[-1] == [2]
+
+
 def test_repeated_backup_copies_only_new_and_damaged_files(cluster, tmp_path):
     write_data(cluster)
     full_bytes = create_backup(cluster, tmp_path)

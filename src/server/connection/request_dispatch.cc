@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 #include "base/checksum.h"
 #include "server/connection/script_commands.h"
@@ -95,24 +97,46 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
   co_return {};
 }
 
-// Whether `block` may rely on a modified watch that its client made on another connection.
-bool HasModifiedAbandonedWatch(const ClientSession& session, const MultiBlock& block,
-                               const KeyWatch* watch, Transaction& transaction) {
-  if (!block.has_write_command || !transaction.HasLoggedWatches()) return false;
-  std::vector<KeyDigest> unwatched_digests;
-  for (size_t index = 0; index < block.requests.size(); ++index) {
-    const Request request = block.requests.GetRequest(index);
-    if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
-    for (const Key& key : request.keys) {
-      if (watch == nullptr || !watch->Contains(request.slot, key))
-        unwatched_digests.push_back(key.digest);
+// Finds out whether one attempt at a block may rely on a modified watch that its client made on
+// another connection. It checks the declared keys at once, and the others when a script uses them.
+class AbandonedWatchCheck {
+ public:
+  AbandonedWatchCheck(const ClientSession& session, const MultiBlock& block, const KeyWatch* watch,
+                      Transaction& transaction)
+      : watch_(watch), transaction_(transaction) {
+    if (!block.has_write_command || !transaction.HasLoggedWatches()) return;
+    origin_ = {session.ComputeHostHash(), session.connect_time, ComputeBlockDigest(block)};
+    for (size_t index = 0; index < block.requests.size(); ++index) {
+      const Request request = block.requests.GetRequest(index);
+      if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
+      for (const Key& key : request.keys) CheckKey(key);
     }
+    key_observer_ = [this](const Key& key) { CheckKey(key); };
+    transaction.ObserveAddedKeys(&key_observer_);
   }
-  if (unwatched_digests.empty()) return false;
-  const BlockOrigin origin{session.ComputeHostHash(), session.connect_time,
-                           ComputeBlockDigest(block)};
-  return transaction.HasModifiedAbandonedWatch(origin, unwatched_digests);
-}
+  AbandonedWatchCheck(const AbandonedWatchCheck&) = delete;
+  AbandonedWatchCheck& operator=(const AbandonedWatchCheck&) = delete;
+  ~AbandonedWatchCheck() { transaction_.ObserveAddedKeys(nullptr); }
+
+  bool has_modified_watch() const { return has_modified_watch_; }
+
+ private:
+  void CheckKey(const Key& key) {
+    if (has_modified_watch_ || (watch_ != nullptr && watch_->Contains(transaction_.slot(), key))) {
+      return;
+    }
+    has_modified_watch_ =
+        transaction_.HasModifiedAbandonedWatch(origin_, key.digest, checked_watches_);
+  }
+
+  const KeyWatch* const watch_;
+  Transaction& transaction_;
+  BlockOrigin origin_;
+  std::function<void(const Key&)> key_observer_;
+  // By their numbers. A second check would take the block's own writes for a modification.
+  std::set<uint64_t> checked_watches_;
+  bool has_modified_watch_ = false;
+};
 
 // Applies the effects of the server commands in a block whose transaction has ended with
 // `condition`, unless the block turns out not to have executed.
@@ -193,7 +217,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
       co_return {};
     }
     // The caller of a plain block would not check for a null reply.
-    if (HasModifiedAbandonedWatch(session, block, watch, context.transaction)) {
+    AbandonedWatchCheck watch_check(session, block, watch, context.transaction);
+    if (watch_check.has_modified_watch()) {
       session.port.context.runtime.ReachProbe("client.abandoned_watch_aborted_block");
       reply.WriteError(kAbandonedWatchError);
       co_return {};
@@ -201,6 +226,9 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     has_run = true;
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    // An error discards the writes.
+    if (watch_check.has_modified_watch())
+      co_return MakeUserError(std::string(kAbandonedWatchError));
     // Nothing may suspend between the next check and the commit.
     if (context.transaction.NeedsCommitPreparation())
       co_await context.transaction.PrepareLargeCommit();

@@ -231,6 +231,8 @@ Result<TransactionOutcome> Transaction::Commit(uint64_t clock_round) {
 
 Result<Key> Transaction::AddKey(std::string_view name) {
   const Key key = PrepareKey(store_, entry_.slot, name);
+  if (added_key_observer_ != nullptr) [[unlikely]]
+    (*added_key_observer_)(key);
   if (entry_.HasKey(key.digest) || (writes_ && writes_->FindKeyWrite(key.digest))) return key;
   store_.writer_.UpdateTime();
   RETURN_IF_ERROR(CheckCanCommit());
@@ -300,8 +302,8 @@ bool Transaction::HasLoggedWatches() const {
   return store_.core_.logged_watches.HasWatches(entry_.slot);
 }
 
-bool Transaction::HasModifiedAbandonedWatch(const BlockOrigin& origin,
-                                            std::span<const KeyDigest> digests) {
+bool Transaction::HasModifiedAbandonedWatch(const BlockOrigin& origin, const KeyDigest& digest,
+                                            std::set<uint64_t>& checked_watches) {
   // The table knows the applied writes.
   const auto has_unapplied_change = [this](const WatchedKey& key) {
     const bool has_expired = FindState(key.digest) && !FindUnexpired({.digest = key.digest});
@@ -310,12 +312,14 @@ bool Transaction::HasModifiedAbandonedWatch(const BlockOrigin& origin,
             range_index().HasStagedRecords(OpenCollection(key.collection)));
   };
   const auto is_modified = [&](const LoggedWatch& watch) {
-    return watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change);
+    return checked_watches.insert(watch.id.watch_number).second &&
+           (watch.is_modified || std::ranges::any_of(watch.keys, has_unapplied_change));
   };
-  const auto has_watch = [&](std::optional<KeyDigest> digest) {
-    return store_.core_.logged_watches.HasAbandonedWatch(entry_.slot, digest, origin, is_modified);
+  const auto has_watch = [&](std::optional<KeyDigest> watched_digest) {
+    return store_.core_.logged_watches.HasAbandonedWatch(entry_.slot, watched_digest, origin,
+                                                         is_modified);
   };
-  return has_watch(std::nullopt) || std::ranges::any_of(digests, has_watch);
+  return has_watch(std::nullopt) || has_watch(digest);
 }
 
 std::optional<KeyInfo> Transaction::Find(const Key& key) {

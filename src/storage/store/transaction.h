@@ -12,7 +12,9 @@
 // A running transaction can delay a replica's log, so it must never wait for a client.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -196,9 +198,11 @@ class Transaction {
   bool IsModified(const KeyWatch& watch);
   // Whether the slot has any. See LoggedWatchTable.
   bool HasLoggedWatches() const;
-  // Whether one of them includes one of `digests`, has been modified, and may be the lost watch
-  // of the block of `origin`. Call it before the first write to those keys.
-  bool HasModifiedAbandonedWatch(const BlockOrigin& origin, std::span<const KeyDigest> digests);
+  // Whether one of them includes `digest`, has been modified, and may be the lost watch of the
+  // block of `origin`. Call it before the first write to that key. It skips the watches whose
+  // numbers are in `checked_watches`, and adds those that it checks.
+  bool HasModifiedAbandonedWatch(const BlockOrigin& origin, const KeyDigest& digest,
+                                 std::set<uint64_t>& checked_watches);
 
   // ---- Slots that follow an outside source. See SourceTable.
 

@@ -39,6 +39,8 @@ Task<Result<CheckpointParts>> ConvertCheckpoint(StorageContext& source, Checkpoi
   }
   contents.metadata.SetLostSlots((contents.metadata.GetLostSlots() & slots) |
                                  rehashed.incomplete_slots);
+  // They would count as abandoned, although they have probably ended since.
+  contents.metadata.watches.reset();
   co_return contents;
 }
 
@@ -80,8 +82,6 @@ Task<Result<RestoreFiles>> BuildRestoreFiles(Archive& archive, RestorePlan plan,
                       co_await ConvertCheckpoint(source, std::move(contents), plan.slots, target));
   CO_RETURN_IF_ERROR(co_await CopyRangeFiles(source.files, contents.range_files, target.files));
   CO_RETURN_IF_ERROR(co_await target.files.SyncDirectory());
-  // Their clients were connected to the source.
-  contents.metadata.watches.reset();
 
   RestoreFiles files{.losses = {.lost_slots = contents.metadata.GetLostSlots()}};
   files.checkpoint = AssembleCheckpoint(std::move(contents), target.hasher);

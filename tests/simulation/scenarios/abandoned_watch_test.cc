@@ -209,6 +209,22 @@ TEST(WatchScenario, OnlyUnwatchedWritesOfTheSameHostAreAborted) {
   EXPECT_EQ(WatchScenario::CallBlock(client, write), "EXECABORT");
 }
 
+TEST(WatchScenario, UndeclaredKeyOfAScriptAbortsItsBlock) {
+  WatchScenario scenario("undeclared key");
+  const std::string board = scenario.MakeKey("board");
+  scenario.CreateSortedSet(board, 1000);
+  const std::string increment = "redis.call('ZINCRBY',ARGV[1],1,7)";
+  const std::string script = fmt::format("EVAL redis.call('INCR',KEYS[1]){0}{0} 1 {1} {2}",
+                                         increment, scenario.other_key, board);
+  scenario.WatchAndDisconnect(board);
+  TestClient client = scenario.Connect();
+  // The first block modifies the watch, and that aborts only the second.
+  EXPECT_EQ(WatchScenario::CallBlock(client, script), "[nil]");
+  EXPECT_EQ(WatchScenario::CallBlock(client, script), "EXECABORT");
+  EXPECT_THAT(client.CallPipeline({"GET " + scenario.other_key, "ZSCORE " + board + " 7"}),
+              ElementsAre("1", "9"));
+}
+
 TEST(WatchScenario, WatchThatIsOpenOrHasEndedAbortsNoOtherBlock) {
   WatchScenario scenario("ends of a watch");
   const std::string write = "SET " + scenario.key + " 1";
