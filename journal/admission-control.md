@@ -65,6 +65,9 @@ also before any refusal. At 0 only the exact rule is left, and a multiplexer's s
 as long as their errors are unsent. A busy slot is therefore refused first. A pause is measured up to
 the previous poll for input, so a pause of the server does not end a pipeline.
 
+Since [bug 415](bug-415-back-to-back-pipelines-reorder.md) that estimate only recognizes multiplexers, and
+order follows [one rule for all refusals](pipeline-order.md).
+
 ## Retries
 
 The first version answered only `TRYAGAIN`. `bench/sale` at 3.5 times the capacity, with disks of 500

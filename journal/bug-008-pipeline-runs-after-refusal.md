@@ -26,7 +26,7 @@ waits for them has then sent everything. `MOVED` is sent at once, and the hold s
 *No fix exists on an open connection.* Take two clients. The first has sent a request, and stalls for a time T before the rest of its pipeline. The second has sent the same request, read the error,
 finished its retry elsewhere, and after T sends an unrelated write. The server receives the same bytes at the same times from both, and TCP does not show whether the error was read. So it must treat them
 alike. If it refuses the write for every T, the second client can never use the connection again. If it executes it for some T, the first is reordered. Only closing the connection escapes that.
-On a connection that never pauses, [bug 215](bug-215-hot-slot-stays-refused.md) ends the pipeline.
+On a connection that never pauses, [bug 215](bug-215-hot-slot-stays-refused.md) ends the pipeline. [The end of a refused pipeline](pipeline-order.md) has today's rule.
 
 *Second fix.* When a copy seals itself as a candidate, it closes each connection that has been silent since it redirected a request of its own shard. The case above is now a connection error. No request is
 in flight, so no outcome becomes unknown, and pools notice the close when they next take the connection. A redirected *read* counts too, because the rest of its pipeline could overtake it just as well; on a

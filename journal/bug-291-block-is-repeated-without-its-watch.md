@@ -11,7 +11,7 @@ in 8 of 8 cases with ioredis and GLIDE.
 That covers a refusal while queuing, at EXEC, and of a held reply.
 
 **Two traps,** found by reasoning. A READONLY connection may watch on a replica, so it would get null for ever; the WATCH after such a null therefore needs the primary. And a block on another
-shard's slot would never learn its redirect, so the rule applies only to the watched slot.
+shard's slot would never learn its redirect, so the rule applied only to the watched slot, which was [bug 406](bug-406-refused-block-loses-its-watch.md).
 
 **Tests.** `RequestOrderTest.WatchedBlockIsAbortedInsteadOfRedirected`, `WatchedBlockOnADeposedPrimaryIsAborted` and `RetryOfAWatchedWriteOnAReplicaIsRedirected` fail without the fix.
 

@@ -21,4 +21,7 @@ A connection keeps up to 256 of these watches, and abandons the oldest beyond th
 **What remains.** The acknowledgement is that of the TCP peer. A proxy, or a client that closes without
 reading its socket, can still drop a reply that it has received, after it has sent another request.
 
+[Bug 452](bug-452-watch-conflict-aborts-plain-blocks.md) added an orderly close as a second end, and
+limited such a watch to its own block.
+
 **Test.** `WatchScenario.LaterRequestsDoNotProveThatANullReplyArrived`.

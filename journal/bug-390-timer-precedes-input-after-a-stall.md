@@ -20,9 +20,23 @@ socket once even beyond the budget. A dispatch takes as many events as there are
 reports them in order, so that covers all that were ready at its start.
 
 Lifting the budget altogether was rejected, because a long turn would make the next one long too.
-While a loop buffers over 16 MiB, that one read has 4 KiB, which may be less than a TLS record. Such a
-connection still learns of its input later.
 
 **Tests.** `StaggeredInputThatArrivedDuringAPausePrecedesItsTimeout`,
 `InputBeyondATurnsBudgetThatArrivedDuringAPausePrecedesItsTimeout` and
 `OneDispatchServesThousandsOfReadySockets` fail without the fix.
+
+## The remainder over TLS
+
+While a loop buffers over 16 MiB, that one read has 4 KiB, which may be less than a TLS record. The
+connection then got no input, and its timer ran.
+
+It was reproduced on release 0.5: 60 connections had 560 KB each behind a WAIT, and the node was stopped
+for 270 ms while a write of 15 KB followed a refused one. That write executed in 3 of 3 runs, and in none
+of 3 without those connections. No stall is needed either: a record that takes over 250 ms to arrive has
+the same effect.
+
+**Second fix.** [A pause](pipeline-order.md) starts at the socket's last input, whether or not that has
+completed a record. So the timer no longer relies on the connection having seen the input. A stall also
+used to count toward the second after which a pipeline ends, and now counts as 100 ms at most.
+
+**Test.** `test_part_of_a_tls_record_is_no_pause_of_its_sender` sends a record byte by byte.

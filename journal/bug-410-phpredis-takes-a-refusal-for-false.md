@@ -25,14 +25,8 @@ sent, after its hold, so a pipeline that arrives in parts gets one code througho
 | Recognizing hosts by phpredis' lone CLUSTER SLOTS | It goes to another node, perhaps days earlier. Each miss is a silent loss again. |
 | A setting, or a wrapper class | The default would still lose jobs. |
 
-## A connection that stayed inside MULTI
-
-The tester suspected a second loss, and it was real. phpredis throws at a `MOVED` inside MULTI, but sends
-no DISCARD, and keeps the connection. Once the copy serves the slot again, each request gets `QUEUED`.
-The new code would have done the same at each refusal.
-
-For such a connection, pinkv now queues a command without routing it, and refuses EXEC. phpredis throws
-there too, and resets its state. Redis also redirects an EXEC whose slot has moved since the queuing.
+Bugs [518](bug-518-phpredis-ignores-a-failed-watch.md) and
+[520](bug-520-phpredis-stays-inside-multi.md) use the same detection.
 
 **Cost.** A change of protocol for clients that do not identify themselves and never pipeline. redis-py 4
 reports such a refusal instead of retrying it, unless it has a `client_name`. A program that compares

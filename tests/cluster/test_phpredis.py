@@ -60,6 +60,25 @@ def test_refusal_is_an_exception(cluster, run_step):
         assert run_step("script").isdigit(), step
 
 
+def abandon_watches(address, keys):
+    """Returns whether any WATCH has succeeded."""
+    with ExitStack() as stack:
+        connections = [stack.enter_context(Connection(address)) for _ in range(200)]
+        for connection in connections:
+            connection.send_command("WATCH", *keys)
+        return "OK" in [connection.read_reply() for connection in connections]
+
+
+def test_watch_beyond_the_limit_is_an_exception(cluster, run_step):
+    address = cluster.get_primary(cluster.find_shard(compute_slot(KEY)))["address"]
+    # Each size of watch leaves room for smaller ones.
+    for key_count in (64, 16, 4, 1):
+        keys = [f"{{{KEY}}}{index}" for index in range(key_count)]
+        while abandon_watches(address, keys):
+            pass
+    assert run_step("watch") == "exception"
+
+
 def test_redirected_block_leaves_no_connection_inside_multi(cluster, run_step):
     assert run_step("block") == "[1]"
     slot = compute_slot(KEY)

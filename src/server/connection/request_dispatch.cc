@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "server/commands/errors.h"
 #include "server/connection/script_commands.h"
 #include "storage/store/logged_watch_table.h"
 
@@ -227,8 +228,7 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
     // An error discards the writes.
-    if (watch_check.has_modified_watch())
-      co_return MakeUserError(std::string(kAbandonedWatchError));
+    if (watch_check.has_modified_watch()) co_return MakeUserError(kAbandonedWatchError);
     // Nothing may suspend between the next check and the commit.
     if (context.transaction.NeedsCommitPreparation())
       co_await context.transaction.PrepareLargeCommit();

@@ -106,10 +106,14 @@ void PipelineRefusals::BeginReceive(bool has_partial_request) {
 void PipelineRefusals::EndReceive() {
   if (!has_partial_request_) sent_reply_count_at_input_ = sent_reply_count_;
   if (is_draining_) CountInputPauses(EstimatePause(*receive_start_time_));
-  if (idle_start_time_) {
-    idle_time_ += MeasureSilence(*idle_start_time_) >= kPipelineEndGap
-                      ? kMaxPipelinePauseSum
-                      : EstimatePause(*idle_start_time_);
+  if (!empty() && !is_draining_ && !is_renewed_ && !has_partial_request_) {
+    Duration pause = idle_start_time_ ? EstimatePause(*idle_start_time_) : 0s;
+    // The sender also pauses while its requests execute. A busy connection hardly ever waits.
+    if (timer_ != nullptr && !timer_->published().is_throttled) {
+      pause = std::clamp(timer_->published().sender_pause_sum, pause, pause + kMaxPollInterval);
+    }
+    const bool has_ended = idle_start_time_ && MeasureSilence(*idle_start_time_) >= kPipelineEndGap;
+    idle_time_ += has_ended ? kMaxPipelinePauseSum : pause;
     RemoveRefusalsIfExpired();
   }
   is_renewed_ = false;

@@ -7,6 +7,7 @@ while ($step = fgets(STDIN)) {
     try {
         echo json_encode(match (trim($step)) {
             "get" => $client->get($key),
+            "watch" => $client->watch($key),
             "script" => $client->eval("return redis.call('INCR', KEYS[1])", [$key], 1),
             "block" => $client->multi()->incr($key)->exec(),
         }), "\n";

@@ -40,7 +40,7 @@ TEST_F(PhpredisRefusalTest, OnlyAnUnidentifiedSerialClientGetsThePrefix) {
   for (const auto& [first_pipeline, has_prefix] : cases) {
     TestClient client = ConnectToPausedSlot();
     client.CallPipeline(first_pipeline);
-    client.Send("GET b");
+    client.Send("WATCH b");
     EXPECT_THAT(ReceiveRawReply(client),
                 StartsWith(has_prefix ? "-CLUSTERDOWN-TRYAGAIN Slot" : "-TRYAGAIN Slot"))
         << first_pipeline.front();

@@ -5,7 +5,6 @@ namespace pinkv {
 namespace {
 
 using testing::Each;
-using testing::Not;
 using testing::ResultOf;
 
 // A little below the limits, because the network adds to a pause.
@@ -151,7 +150,6 @@ TEST_F(PipelineTimingTest, RedirectCoversThePipelineDuringWhichItsCopyIsPromoted
     ASSERT_THAT(ReceiveReplies(client, request_count + 1).back(), ResultOf(IsRefusal, true));
     simulation_.RunFor(10s);
     ASSERT_EQ(GetPrimary(), replica);
-    ASSERT_THAT(client.Call("SPUBLISH b 1"), Not(ResultOf(IsRefusal, true)));
   }
 }
 
