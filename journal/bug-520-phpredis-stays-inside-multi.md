@@ -13,6 +13,11 @@ mode. Every later command joins that block, which never ends. The prefix of
 phpredis throws there too, but resets its mode. Other clients know that reply, since Redis also redirects
 an EXEC whose slot has moved since the queuing.
 
+**That alone was worse.** After a failed EXEC, phpredis sends DISCARD, which fails outside MULTI. Version
+5.3 reads one byte of that error, and keeps the connection. A trace showed that it then returned each reply
+for the next request: `false` for a script that had run, and later the script's result for a GET. Every
+`EXECABORT` already had that effect. So for such a connection, a DISCARD right after EXEC gets `OK`.
+
 Closing the connection was rejected (reasoned): the object would stay in its mode, and open a new block.
 
 **Cost.** phpredis learns no route from a block, here as on Valkey. Its blocks on that slot throw until

@@ -25,4 +25,12 @@ inline bool MayComeFromPhpredis(const ClientSession& session, const Request& req
          !(is_first_request && std::ranges::any_of(request.arguments[0], absl::ascii_islower));
 }
 
+// phpredis sends DISCARD after any error of EXEC. If that fails too, version 5.3 leaves the reply
+// unread, and from then on returns each reply for the next request.
+inline bool MayBePhpredisCleanup(const ClientSession& session, const Request& request) {
+  return session.replies.may_be_phpredis() && !session.multi &&
+         request.command->name == "discard" && session.last_command != nullptr &&
+         session.last_command->name == "exec";
+}
+
 }  // namespace pinkv

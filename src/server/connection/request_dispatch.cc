@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/checksum.h"
-#include "server/commands/errors.h"
 #include "server/connection/script_commands.h"
 #include "storage/store/logged_watch_table.h"
 
@@ -204,7 +203,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     reply.WriteError("ERR " + status.error().message);
     co_return {};
   }
-  bool has_run = false;  // In the last attempt.
+  bool has_run = false;         // In the last attempt.
+  bool is_rolled_back = false;  // The same, for an abandoned watch of an undeclared key.
   std::optional<ExecEffects> effects;
   const absl::Cleanup reset_effects = [&] { session.exec_effects = nullptr; };
   const auto execute = [&](CommandContext& context) -> Task<Status> {
@@ -212,7 +212,7 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     const auto is_modified = [&] {
       return watch != nullptr && context.transaction.IsModified(*watch);
     };
-    has_run = false;
+    has_run = is_rolled_back = false;
     if (is_modified()) {
       reply.WriteNullArray();
       co_return {};
@@ -227,8 +227,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     has_run = true;
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
-    // An error discards the writes.
-    if (watch_check.has_modified_watch()) co_return MakeUserError(kAbandonedWatchError);
+    is_rolled_back = watch_check.has_modified_watch();
+    if (is_rolled_back) co_return MakeError(ErrorCode::kAborted, kAbandonedWatchError);
     // Nothing may suspend between the next check and the commit.
     if (context.transaction.NeedsCommitPreparation())
       co_await context.transaction.PrepareLargeCommit();
@@ -243,6 +243,10 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   ReplyCondition condition =
       co_await session.port.executor.Execute(session, request, reply, &procedure);
   session.is_exec_restartable = false;
+  if (is_rolled_back && condition.outcome == ReplyCondition::kFailure) {
+    reply.Truncate(0);
+    reply.WriteError(kAbandonedWatchError);
+  }
   if (!has_run && condition.outcome == ReplyCondition::kResult)
     condition.outcome = ReplyCondition::kFailure;
   if (!effects || condition.outcome != ReplyCondition::kResult) co_return condition;

@@ -62,7 +62,8 @@ TEST_F(PhpredisRefusalTest, BlockIsRefusedAtItsEnd) {
     TestClient client = Connect(endpoint);
     EXPECT_THAT((Replies{client.Call("MULTI"), client.Call("INCR b"), client.Call("EXEC")}),
                 ElementsAre("OK", "QUEUED", "MOVED 3300 " + GetPrimary().ToString()));
-    EXPECT_EQ(client.Call("PING"), "PONG");
+    EXPECT_EQ(client.Call("DISCARD"), "OK");
+    EXPECT_EQ(client.Call("DISCARD"), "ERR DISCARD without MULTI");
   }
   TestClient client = Connect(GetPrimary(1));
   EXPECT_THAT((Replies{client.Call("WATCH a"), client.Call("MULTI"), client.Call("INCR b"),
