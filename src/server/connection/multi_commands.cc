@@ -5,6 +5,7 @@
 #include "server/commands/errors.h"
 #include "server/connection/request_dispatch.h"
 #include "server/connection/script_commands.h"
+#include "server/resp/reply_parser.h"
 
 namespace pinkv {
 namespace {
@@ -13,9 +14,13 @@ constexpr size_t kArgumentOverheadBytes = 96;
 constexpr size_t kMaxCopiedArgumentCount = 32768;
 
 // Clients repeat a refused block elsewhere without its WATCH, which would overwrite newer writes.
-// After a null reply the application starts again at WATCH, which gets the refusal instead.
+// After a null reply the application starts again at WATCH, which gets the refusal instead. Only a
+// block for another shard needs its redirect, or it would return here forever.
 bool ReplacesRefusalWithNull(const ClientSession& session, const KeyWatch* watch, SlotId slot) {
-  return watch != nullptr && slot == session.watched_slot;
+  return watch != nullptr &&
+         (watch->is_written() || slot == session.watched_slot ||
+          session.port.FindStore()->GetSlotAccess(slot) != SlotAccess::kNotOwned ||
+          session.port.router.FindRoute(slot).kind != Route::kRedirect);
 }
 
 // The message of an error is the reply, which is a refusal.
@@ -75,7 +80,12 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
   }
   if (!request.keys.empty()) {
     const bool is_write = (request.command->flags & CommandFlag::kWrite) != 0;
-    if (Status routed = co_await RequireLocalRoute(session, request.slot, is_write); !routed) {
+    // An exception for this request would leave phpredis inside MULTI, so EXEC gets the refusal.
+    Status routed;
+    if (!session.replies.may_be_phpredis()) {
+      routed = co_await RequireLocalRoute(session, request.slot, is_write);
+    }
+    if (!routed) {
       if (!ReplacesRefusalWithNull(session, session.watch.get(), request.slot)) co_return routed;
       block.is_aborted = true;
     }
@@ -86,7 +96,7 @@ Task<Status> QueueRequest(ClientSession& session, const Request& request) {
     block.slot = request.slot;
   }
   block.has_server_command |= request.command->handler == nullptr && !IsScriptWithKeys(request);
-  if (block.has_rejected_command || block.is_aborted) co_return {};
+  if (block.has_rejected_command) co_return {};
   co_return co_await StoreRequest(session, request);
 }
 
@@ -99,7 +109,8 @@ Task<Status> HandleMulti(ServerRequest& request) {
   return HandleNoOperation(request);
 }
 
-void BeginExecWatch(ClientSession& session) {
+void BeginExecWatch(ClientSession& session, const MultiBlock& block) {
+  if (!block.has_rejected_command) session.watch->RestrictLoggedWatch(ComputeBlockDigest(block));
   // Beyond it, the oldest is abandoned, which can only abort more blocks.
   constexpr size_t kMaxExecWatchCount = 256;
   std::vector<ExecWatch>& watches = session.exec_watches;
@@ -118,7 +129,7 @@ Task<Status> HandleExec(ServerRequest& request) {
   if (!session.multi) co_return MakeUserError("ERR EXEC without MULTI");
   std::unique_ptr<MultiBlock> block = std::move(session.multi);
   const KeyWatch* watch = session.watch.get();
-  if (watch != nullptr) BeginExecWatch(session);
+  if (watch != nullptr) BeginExecWatch(session, *block);
   const absl::Cleanup restore_for_restart = [&] {
     if (!std::exchange(session.is_exec_restartable, false)) return;
     session.multi = std::move(block);
@@ -161,6 +172,12 @@ Task<Status> HandleDiscard(ServerRequest& request) {
   co_return {};
 }
 
+// phpredis reports a WATCH as successful after any error for which it does not throw.
+std::unexpected<Error> MakeWatchError(const ClientSession& session, const Error& cause) {
+  return MakeUserError(fmt::format(
+      "{}ERR {}", session.replies.may_be_phpredis() ? kPhpredisRefusalPrefix : "", cause.message));
+}
+
 // The reply waits for the record, so every later primary of the slot knows of the watch. After a
 // refusal, the client would not expect the watch, and a plain block could get a null reply.
 Status LogWatch(ServerRequest& request) {
@@ -170,7 +187,7 @@ Status LogWatch(ServerRequest& request) {
   }
   const Result<LogAddress> address =
       request.session.watch->LogKeys(request.slot, request.keys, request.session.ComputeHostHash());
-  if (!address) return MakeUserError("ERR " + address.error().message);
+  if (!address) return MakeWatchError(request.session, address.error());
   request.condition = {.barrier = copy.replicator.CreateBarrier(*address, /*has_writes=*/true),
                        .slot = request.slot,
                        .kind = ReplyCondition::kWrite,
@@ -199,12 +216,16 @@ Task<Status> HandleWatch(ServerRequest& request) {
     session.watch = std::make_unique<KeyWatch>(request.context.copy->store,
                                                &request.context.counters.client_memory);
   }
+  if (const Status status = LogWatch(request); !status) {
+    // Otherwise a plain block could get a null reply.
+    if (session.watch->key_count() == 0) EndWatch(session.watch);
+    co_return status;
+  }
   session.watched_slot = request.slot;
-  CO_RETURN_IF_ERROR(LogWatch(request));
   // The keys before a failure stay watched.
   for (const Key& key : request.keys) {
     if (const Status status = session.watch->Add(request.slot, key); !status) {
-      co_return MakeUserError("ERR " + status.error().message);
+      co_return MakeWatchError(session, status.error());
     }
     CO_RETURN_IF_ERROR(co_await PaceLoop(request));
   }
@@ -244,6 +265,12 @@ void EndWatchesOfDeliveredReplies(ClientSession& session) {
     entry->watch->EndLoggedWatch();
   }
   watches.erase(watches.begin(), entry);
+}
+
+Task<> EndWatchesAfterPeerClose(ClientSession& session) {
+  if (session.exec_watches.empty() || !session.has_peer_closed) co_return;
+  // A client that closes with an unread reply resets the connection.
+  if (co_await session.socket.WaitForOutput(SIZE_MAX)) EndWatchesOfDeliveredReplies(session);
 }
 
 Task<ReplyCondition> HandleRequestInMulti(ClientSession& session, const Request& request,

@@ -2,7 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "base/checksum.h"
 #include "server/connection/script_commands.h"
+#include "storage/store/logged_watch_table.h"
 
 namespace pinkv {
 namespace {
@@ -91,23 +97,46 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
   co_return {};
 }
 
-// Whether `block` may rely on a modified watch that its client made on another connection.
-bool HasModifiedAbandonedWatch(const ClientSession& session, const MultiBlock& block,
-                               const KeyWatch* watch, Transaction& transaction) {
-  if (!block.has_write_command || !transaction.HasLoggedWatches()) return false;
-  std::vector<KeyDigest> unwatched_digests;
-  for (size_t index = 0; index < block.requests.size(); ++index) {
-    const Request request = block.requests.GetRequest(index);
-    if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
-    for (const Key& key : request.keys) {
-      if (watch == nullptr || !watch->Contains(request.slot, key))
-        unwatched_digests.push_back(key.digest);
+// Finds out whether one attempt at a block may rely on a modified watch that its client made on
+// another connection. It checks the declared keys at once, and the others when a script uses them.
+class AbandonedWatchCheck {
+ public:
+  AbandonedWatchCheck(const ClientSession& session, const MultiBlock& block, const KeyWatch* watch,
+                      Transaction& transaction)
+      : watch_(watch), transaction_(transaction) {
+    if (!block.has_write_command || !transaction.HasLoggedWatches()) return;
+    origin_ = {session.ComputeHostHash(), session.connect_time, ComputeBlockDigest(block)};
+    for (size_t index = 0; index < block.requests.size(); ++index) {
+      const Request request = block.requests.GetRequest(index);
+      if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
+      for (const Key& key : request.keys) CheckKey(key);
     }
+    key_observer_ = [this](const Key& key) { CheckKey(key); };
+    transaction.ObserveAddedKeys(&key_observer_);
   }
-  return !unwatched_digests.empty() &&
-         transaction.HasModifiedAbandonedWatch(session.ComputeHostHash(), session.connect_time,
-                                               unwatched_digests);
-}
+  AbandonedWatchCheck(const AbandonedWatchCheck&) = delete;
+  AbandonedWatchCheck& operator=(const AbandonedWatchCheck&) = delete;
+  ~AbandonedWatchCheck() { transaction_.ObserveAddedKeys(nullptr); }
+
+  bool has_modified_watch() const { return has_modified_watch_; }
+
+ private:
+  void CheckKey(const Key& key) {
+    if (has_modified_watch_ || (watch_ != nullptr && watch_->Contains(transaction_.slot(), key))) {
+      return;
+    }
+    has_modified_watch_ =
+        transaction_.HasModifiedAbandonedWatch(origin_, key.digest, checked_watches_);
+  }
+
+  const KeyWatch* const watch_;
+  Transaction& transaction_;
+  BlockOrigin origin_;
+  std::function<void(const Key&)> key_observer_;
+  // By their numbers. A second check would take the block's own writes for a modification.
+  std::set<uint64_t> checked_watches_;
+  bool has_modified_watch_ = false;
+};
 
 // Applies the effects of the server commands in a block whose transaction has ended with
 // `condition`, unless the block turns out not to have executed.
@@ -147,6 +176,24 @@ Task<ReplyCondition> ExecuteRequest(ClientSession& session, const Request& reque
                                    : ExecuteServerCommand(session, request, reply);
 }
 
+uint64_t ComputeBlockDigest(const MultiBlock& block) {
+  constexpr size_t kMaxRequestCount = 32;
+  constexpr size_t kMaxArgumentCount = 32;
+  constexpr size_t kMaxArgumentBytes = 256;
+  uint64_t digest = 0;
+  for (size_t index = 0; index < std::min(block.requests.size(), kMaxRequestCount); ++index) {
+    const Request request = block.requests.GetRequest(index);
+    if (request.keys.empty()) continue;
+    // On a new connection, ioredis sends EVAL instead of EVALSHA.
+    const Arguments arguments = request.arguments.subspan(IsScriptWithKeys(request) ? 2 : 0);
+    for (const std::string_view argument :
+         arguments.first(std::min(arguments.size(), kMaxArgumentCount))) {
+      digest = ComputeChecksum(argument.substr(0, kMaxArgumentBytes), digest);
+    }
+  }
+  return digest;
+}
+
 Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock& block,
                                        const KeyWatch* watch, ReplyWriter& reply) {
   if (!block.slot && watch == nullptr) {
@@ -156,7 +203,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     reply.WriteError("ERR " + status.error().message);
     co_return {};
   }
-  bool has_run = false;  // In the last attempt.
+  bool has_run = false;         // In the last attempt.
+  bool is_rolled_back = false;  // The same, for an abandoned watch of an undeclared key.
   std::optional<ExecEffects> effects;
   const absl::Cleanup reset_effects = [&] { session.exec_effects = nullptr; };
   const auto execute = [&](CommandContext& context) -> Task<Status> {
@@ -164,13 +212,14 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     const auto is_modified = [&] {
       return watch != nullptr && context.transaction.IsModified(*watch);
     };
-    has_run = false;
+    has_run = is_rolled_back = false;
     if (is_modified()) {
       reply.WriteNullArray();
       co_return {};
     }
     // The caller of a plain block would not check for a null reply.
-    if (HasModifiedAbandonedWatch(session, block, watch, context.transaction)) {
+    AbandonedWatchCheck watch_check(session, block, watch, context.transaction);
+    if (watch_check.has_modified_watch()) {
       session.port.context.runtime.ReachProbe("client.abandoned_watch_aborted_block");
       reply.WriteError(kAbandonedWatchError);
       co_return {};
@@ -178,6 +227,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     has_run = true;
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
     CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    is_rolled_back = watch_check.has_modified_watch();
+    if (is_rolled_back) co_return MakeError(ErrorCode::kAborted, kAbandonedWatchError);
     // Nothing may suspend between the next check and the commit.
     if (context.transaction.NeedsCommitPreparation())
       co_await context.transaction.PrepareLargeCommit();
@@ -192,6 +243,10 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
   ReplyCondition condition =
       co_await session.port.executor.Execute(session, request, reply, &procedure);
   session.is_exec_restartable = false;
+  if (is_rolled_back && condition.outcome == ReplyCondition::kFailure) {
+    reply.Truncate(0);
+    reply.WriteError(kAbandonedWatchError);
+  }
   if (!has_run && condition.outcome == ReplyCondition::kResult)
     condition.outcome = ReplyCondition::kFailure;
   if (!effects || condition.outcome != ReplyCondition::kResult) co_return condition;
