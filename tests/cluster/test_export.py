@@ -3,7 +3,10 @@
 import itertools
 import random
 import re
+import select
 import signal
+import socket
+import socketserver
 import subprocess
 import threading
 import time
@@ -61,7 +64,8 @@ class Export:
 
     def start_finish(self, valkey):
         """Returns the process once the target has its request."""
-        process = subprocess.Popen([self.cluster.build.pinkv, "export", *self.target, "--finish"])
+        flags = ("--finish", "--timeout", "120")
+        process = subprocess.Popen([self.cluster.build.pinkv, "export", *self.target, *flags])
         wait_until(lambda: valkey.execute_command("EXISTS", FINISH_KEY), "the request exists")
         return process
 
@@ -456,6 +460,79 @@ def test_finish_notices_an_eviction_since_the_start(cluster, tmp_path, valkey):
         valkey.execute_command("CONFIG", "SET", "maxmemory", "1gb")
         assert process.wait(60) != 0
     assert "maxmemory-policy volatile-lru" in export.log_path.read_text()
+
+
+@contextmanager
+def delay_first_load(valkey, is_delayed, is_resumed):
+    """A proxy that holds an export's first script until `is_resumed`. From that script on, it
+    answers no request for the export's state, like a connection that hangs."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with suppress(OSError), socket.create_connection(("127.0.0.1", valkey.port)) as server:
+                peers = {self.request: server, server: self.request}
+                while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 20):
+                    if b"\r\nSCRIPT\r\n" in data:
+                        is_delayed.set()
+                        is_resumed.wait()
+                    reads_state = data.startswith(b"*2\r\n") and STATE_KEY.encode() in data
+                    if not (reads_state and is_delayed.is_set()):
+                        peers[sender].sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as proxy:
+        proxy.daemon_threads = True
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield f"redis://127.0.0.1:{proxy.server_address[1]}"
+        finally:
+            is_resumed.set()
+            proxy.shutdown()
+
+
+def test_delayed_load_deletes_nothing_after_another_export_has_finished(cluster, tmp_path, valkey):
+    export = Export(cluster, tmp_path, [valkey])
+    is_delayed, is_resumed = threading.Event(), threading.Event()
+    with delay_first_load(valkey, is_delayed, is_resumed) as url:
+        flags = (*export.location, "--to", url, "--scratch-dir", tmp_path, "--follow")
+        with run_process((cluster.build.pinkv, "export", *flags), tmp_path / "first.log"):
+            assert is_delayed.wait(60)
+            with export.follow("--replace") as process:
+                export.request_finish()
+                assert process.wait(60) == 0
+            valkey.execute_command("SET", "order", "paid")
+            is_resumed.set()
+            wait_until(lambda: valkey.execute_command("DBSIZE") >= 16384, "it has its positions")
+            time.sleep(2)
+            assert valkey.execute_command("GET", "order") == b"paid"
+
+
+def test_export_that_is_killed_during_a_finish_loses_no_write(cluster, tmp_path, valkey):
+    """It dies after the request, while it removes its positions, and just after its release."""
+    export = Export(cluster, tmp_path, [valkey])
+    steps = [
+        lambda: True,
+        lambda: valkey.execute_command("DBSIZE") < 16384,
+        lambda: not valkey.execute_command("EXISTS", STATE_KEY),
+    ]
+    with cluster.create_client() as client:
+        for count, is_reached in enumerate(steps, 1):
+            with export.follow("--replace") as process:
+                client.execute_command("INCR", "orders")
+                with export.start_finish(valkey) as finish:
+                    while not is_reached() and finish.poll() is None:
+                        pass
+                    process.kill()
+                    process.wait()
+                    if valkey.execute_command("EXISTS", STATE_KEY):
+                        finish.kill()
+            if finish.returncode == 0:
+                assert valkey.execute_command("GET", "orders") == b"%d" % count
+                assert (
+                    "has finished" in export.run_export("--follow", "--replace", check=False).stderr
+                )
+                valkey.execute_command("FLUSHDB")
+            wait_until(lambda: not valkey.execute_command("EXISTS", FINISH_KEY), "it has expired")
+    assert finish.returncode == 0
 
 
 def test_refuses_a_target_that_evicts_keys(cluster, tmp_path, valkey):

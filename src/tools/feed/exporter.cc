@@ -293,9 +293,13 @@ class Exporter final : private changes::ChangeSink {
     if (const SlotSet slots = writer_.ListUnsyncedSlots() - absent_slots_; !slots.empty()) {
       activity_ = fmt::format("loading {} slots", slots.size());
       options_.report_progress(activity_);
-      // The next step deletes keys.
-      CO_RETURN_IF_ERROR(co_await control_.Poll());
-      CO_RETURN_IF_ERROR(co_await writer_.ResetSlots(slots));
+      const auto check_ownership = [this]() -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await control_.Poll());
+        co_return {};
+      };
+      // The new positions would stay in a target that another export has finished.
+      CO_RETURN_IF_ERROR(co_await check_ownership());
+      CO_RETURN_IF_ERROR(co_await writer_.ResetSlots(slots, check_ownership));
       CO_RETURN_IF_ERROR(co_await mirror_.ScanSlots(slots, writer_, kScanConcurrency));
       CO_RETURN_IF_ERROR(co_await writer_.Flush());
       options_.report_progress(fmt::format("loaded {} slots", slots.size()));

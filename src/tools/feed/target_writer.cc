@@ -199,7 +199,8 @@ Task<Status> TargetWriter::Flush() {
   co_return status_;
 }
 
-Task<Status> TargetWriter::ResetSlots(SlotSet slots) {
+Task<Status> TargetWriter::ResetSlots(SlotSet slots,
+                                      std::function<Task<Status>()> check_ownership) {
   CO_RETURN_IF_ERROR(co_await Flush());
   for (const SlotId slot : slots.ToVector()) {
     slots_[slot.value].is_synced = true;
@@ -207,6 +208,7 @@ Task<Status> TargetWriter::ResetSlots(SlotSet slots) {
   }
   // A server that gets a new position has nothing of the old history after it.
   CO_RETURN_IF_ERROR(co_await RunOnSlots(slots, kLoadKind));
+  CO_RETURN_IF_ERROR(co_await check_ownership());
   if (features_.is_cluster) co_return co_await RunOnSlots(slots, kClearKind);
   co_return co_await DeleteScannedKeys(slots);
 }

@@ -10,6 +10,7 @@
 //     Changes of other slots are dropped.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <set>
 #include <string>
@@ -41,7 +42,10 @@ class TargetWriter final : public changes::ChangeSink {
   Task<Status> Flush();
 
   // Deletes the keys of `slots` in the target, and puts them in sync. Requires Mode::kLoad.
-  Task<Status> ResetSlots(SlotSet slots);
+  //
+  // It calls `check_ownership` between its new positions and its first deletion. An export that
+  // takes the target after that check replaces the positions, which stops the deletions.
+  Task<Status> ResetSlots(SlotSet slots, std::function<Task<Status>()> check_ownership);
   void SuspendSlots(const SlotSet& slots);
   SlotSet ListUnsyncedSlots() const;
   // The keys that the caller must load again. Requires a Flush.

@@ -233,6 +233,26 @@ TEST(PromotionScenario, FollowsTheSlotsOfAShardThatWasRemovedDuringAGap) {
   EXPECT_EQ(regions.RunPromotion({.is_forced = true}), "OK");
 }
 
+TEST(PromotionScenario, FollowsSlotsThroughAShardThatHasNeverArchived) {
+  PromotionScenario regions("removed before its first upload");
+  const ShardId new_shard{2};
+  regions.BlockRequests(regions.source(), [&](const BucketRequest& request) {
+    return request.is_write && request.name.contains(archive::GetLogDirectory(new_shard));
+  });
+  regions.RunInSource({"add-shard"});
+  regions.MigrateInSource(new_shard);
+  regions.RunFor(3s);
+  regions.source().RunAdminCommand({"stop-archive"});
+  regions.RunInSource({"remove-shard", std::to_string(new_shard.value)});
+  regions.RunFor(1min);
+  regions.UnblockRequests();
+  regions.StartArchive();
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  EXPECT_EQ(regions.RunPromotion({.is_forced = true, .waits = true}), "OK");
+  EXPECT_EQ(regions.IncrementStandby(), "2");
+  EXPECT_EQ(regions.source().GetProbeCount("archive.removed_shard_ended"), 1);
+}
+
 // A writer tries both clusters while the command is killed, nodes fail and slots move.
 TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
   for (int variant = 0; variant < 8; ++variant) {
