@@ -19,9 +19,10 @@ wherever the export is killed. The state key has that difference for each primar
 restart is allowed only if all are unchanged. Whatever is unknown refuses: a restart or a failover
 of the target, a slot move, `CONFIG RESETSTAT`, hidden statistics, or a state of version 0.5.
 
-Cost: one cheap call per write in the target, and a FLUSHDB by the operator in the unknown cases. An
-export without `--follow` still replaces whatever it is told to. A running export does not look for
-other writes.
+Cost: one more call per write in the target. Loading 200,000 small keys took 1.14 to 1.43 s of its
+CPU time instead of 0.97 to 1.16 s, in one run each on Redis 6.2, 7.4 and 8.8 and Valkey 9.1, on a
+busy machine. The unknown cases need a FLUSHDB by the operator. An export without `--follow` still
+replaces whatever it is told to. A running export does not look for other writes.
 
 Test: `test_restart_after_the_loss_of_the_cluster_keeps_the_clients_writes`. An older test required
 the deletion of a client's key in this state, and now requires the refusal.

@@ -55,7 +55,9 @@ cluster has had no write for a second. So a forgotten writer makes the finish fa
 losing its writes. The first version compared times, and lost writes (bug 425).
 
 An export that was paused, while a second one finished, would find wrong positions and empty a live
-target. So it checks a state key before it deletes anything, and the finish deletes that key.
+target. So it checks a state key before it deletes anything, and the finish deletes that key. The
+check must follow its new positions: before them, a delay could still let it overwrite those of a
+finished target (`test_delayed_load_deletes_nothing_after_another_export_has_finished`).
 
 ## Measurements
 

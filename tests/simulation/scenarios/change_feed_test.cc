@@ -323,6 +323,13 @@ TEST(FeedScenario, ReportsARecovery) {
 
 TEST(FeedScenario, RemovalOfAShardWhileTheArchiveIsStoppedIsAGap) {
   FeedScenario scenario("removed shard");
+  // The other shard has a gap of its own.
+  changes::Cursor cursor = changes::ParseCursor(scenario.cursor).value();
+  std::erase_if(cursor.tracks, [&](const changes::LogTrack& track) {
+    return track.shard != scenario.source_shard();
+  });
+  scenario.cursor = FormatCursor(cursor);
+  scenario.RestartReader();
   scenario.Increment();
   scenario.client.WaitUntilRestorable();
   scenario.RunAdminCommand({"stop-archive"});

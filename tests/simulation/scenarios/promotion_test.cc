@@ -253,7 +253,8 @@ TEST(PromotionScenario, FollowsSlotsThroughAShardThatHasNeverArchived) {
   EXPECT_EQ(regions.source().GetProbeCount("archive.removed_shard_ended"), 1);
 }
 
-// A writer tries both clusters while the command is killed, nodes fail and slots move.
+// A writer tries both clusters while the command is killed, nodes fail, slots move, and the source
+// reads the mark late.
 TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
   for (int variant = 0; variant < 8; ++variant) {
     PromotionScenario regions(fmt::format("interrupted switch {}", variant),
@@ -262,6 +263,11 @@ TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
     regions.source().bucket().faults = {.max_latency = random.DrawDuration(20ms, 300ms),
                                         .refusal_probability = 0.03,
                                         .lost_reply_probability = 0.03};
+    if (variant % 4 == 1) {
+      regions.BlockRequests(regions.source(), [](const BucketRequest& request) {
+        return request.name.ends_with("/promotion") && request.elapsed < 8s;
+      });
+    }
     std::set<std::string> acknowledged;
     bool is_standby_writable = false;
     int step = 0;
