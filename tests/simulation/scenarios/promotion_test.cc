@@ -233,7 +233,28 @@ TEST(PromotionScenario, FollowsTheSlotsOfAShardThatWasRemovedDuringAGap) {
   EXPECT_EQ(regions.RunPromotion({.is_forced = true}), "OK");
 }
 
-// A writer tries both clusters while the command is killed, nodes fail and slots move.
+TEST(PromotionScenario, FollowsSlotsThroughAShardThatHasNeverArchived) {
+  PromotionScenario regions("removed before its first upload");
+  const ShardId new_shard{2};
+  regions.BlockRequests(regions.source(), [&](const BucketRequest& request) {
+    return request.is_write && request.name.contains(archive::GetLogDirectory(new_shard));
+  });
+  regions.RunInSource({"add-shard"});
+  regions.MigrateInSource(new_shard);
+  regions.RunFor(3s);
+  regions.source().RunAdminCommand({"stop-archive"});
+  regions.RunInSource({"remove-shard", std::to_string(new_shard.value)});
+  regions.RunFor(1min);
+  regions.UnblockRequests();
+  regions.StartArchive();
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  EXPECT_EQ(regions.RunPromotion({.is_forced = true, .waits = true}), "OK");
+  EXPECT_EQ(regions.IncrementStandby(), "2");
+  EXPECT_EQ(regions.source().GetProbeCount("archive.removed_shard_ended"), 1);
+}
+
+// A writer tries both clusters while the command is killed, nodes fail, slots move, and the source
+// reads the mark late.
 TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
   for (int variant = 0; variant < 8; ++variant) {
     PromotionScenario regions(fmt::format("interrupted switch {}", variant),
@@ -242,6 +263,11 @@ TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
     regions.source().bucket().faults = {.max_latency = random.DrawDuration(20ms, 300ms),
                                         .refusal_probability = 0.03,
                                         .lost_reply_probability = 0.03};
+    if (variant % 4 == 1) {
+      regions.BlockRequests(regions.source(), [](const BucketRequest& request) {
+        return request.name.ends_with("/promotion") && request.elapsed < 8s;
+      });
+    }
     std::set<std::string> acknowledged;
     bool is_standby_writable = false;
     int step = 0;
