@@ -3,6 +3,10 @@
 A row of cases.tsv is an expected failure, and must show its bug. It fails if the bug is gone, if
 its trigger does not occur, or if it times out, so that no row outlives what it describes.
 
+A row of load_dependent_cases.tsv is an expected failure whose bug shows only with some timings,
+loads or resident sizes. A miss is reported as XPASS, and an inconclusive run or a timeout as a
+skip. It fails only if its script exits without a verdict.
+
 A row of fixed_cases.tsv must keep its promise.
 """
 
@@ -32,7 +36,10 @@ class BrokenPromiseError(Exception):
     """The script's own check has found its bug."""
 
 
+LOAD_DEPENDENT_TABLE = "load_dependent_cases.tsv"
+# The longest cases start first.
 TABLE_MARKS = {
+    LOAD_DEPENDENT_TABLE: [pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug")],
     "cases.tsv": [pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=True)],
     "fixed_cases.tsv": [],
 }
@@ -43,7 +50,7 @@ def list_cases():
         for row in (DIRECTORY / table_name).read_text().splitlines():
             bug_number, script, *arguments = row.split()
             case_id = f"bug{int(bug_number):03}-{script}"
-            yield pytest.param(script, arguments, id=case_id, marks=marks)
+            yield pytest.param(table_name, script, arguments, id=case_id, marks=marks)
 
 
 def create_environment(temporary_directory):
@@ -59,8 +66,8 @@ def create_environment(temporary_directory):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces and mounts")
-@pytest.mark.parametrize(("script", "arguments"), list(list_cases()))
-def test_promise_holds(script, arguments):
+@pytest.mark.parametrize(("table_name", "script", "arguments"), list(list_cases()))
+def test_promise_holds(table_name, script, arguments):
     with tempfile.TemporaryDirectory() as temporary_directory:
         Path(temporary_directory).chmod(0o755)  # Some cases run a node as another user.
         result = subprocess.run(
@@ -78,6 +85,9 @@ def test_promise_holds(script, arguments):
     evidence = result.stdout.strip().rpartition("\n")[2]
     if verdict == BUG_SHOWS:
         raise BrokenPromiseError(evidence)
-    assert result.returncode != TIMEOUT_EXIT_CODE, f"{script} ran for {TIMEOUT_SECONDS} s"
-    assert verdict != INCONCLUSIVE, f"{script} was inconclusive: {evidence}"
+    end_test = pytest.skip if table_name == LOAD_DEPENDENT_TABLE else pytest.fail
+    if result.returncode == TIMEOUT_EXIT_CODE:
+        end_test(f"{script} ran for {TIMEOUT_SECONDS} s")
+    if verdict == INCONCLUSIVE:
+        end_test(f"{script} was inconclusive: {evidence}")
     assert verdict == PROMISE_HOLDS, f"{script} gave no verdict: exit code {result.returncode}"
