@@ -20,5 +20,8 @@ copy's real role.
 
 **Tests.** `PipelineTimingTest.ReplicaRedirectsTheRestOfAPipelineAfterItsWrite`,
 `RedirectCoversThePipelineDuringWhichItsCopyIsPromoted`, and
-`RequestOrderTest.ReplicaServesABusySlotAgainAfterARedirectedWrite`.
+`RequestOrderTest.ReplicaServesABusySlotAgainAfterARedirectedWrite` and
+`RenewedRedirectCoversOneShardMessageButNotItsRetry`.
 `ReplicaReadDoesNotOvertakeARedirectedWrite` had required the overtaking read, and now forbids it.
+`test_slow_script_renews_the_keys_that_were_alive_at_its_start` read a slot right after a redirected read, and
+now pauses between the two.

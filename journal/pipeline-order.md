@@ -31,6 +31,10 @@ only as far as the socket was seen to be empty. Of the time between two polls, 1
 `PipelineTimingTest` generates packet timings up to those limits for all four cases. It checks that no
 later request executes, that other slots proceed, and that an immediate retry executes.
 
+The first version counted only the time in which the connection waited for input. A replica's busy
+connection waits for read indexes instead, so its slot stayed redirected for longer than a second, and a
+saturated one would never have recovered. A sender's pauses now also count while its requests execute.
+
 ## What remains
 
 - Any end by time can split the *next* pipeline of a client that did not wait for a held reply. That

@@ -76,7 +76,8 @@ void AddClientTimes(const ClientPort& port, CopyReport& report) {
           port.sessions,
           [](const auto& entry) {
             const std::string& library = entry.second->library_name;
-            return library.starts_with("ioredis") || library.starts_with("Glide");
+            return library.starts_with("ioredis") || library.starts_with("Glide") ||
+                   library.starts_with("redis-py");
           });
 }
 

@@ -93,7 +93,7 @@ Task<Status> RequireSlot(ClientSession& session, SlotId slot) {
   const ServedCopy* copy = session.port.context.copy;
   const bool is_local = HasSlot(copy, slot) && !copy->is_stopping;
   const std::optional<Refusal> refusal =
-      is_local ? RepeatEarlierRefusal(session, slot, ServingRole::kReplica)
+      is_local ? RepeatEarlierRefusal(session, slot, copy->replicator.role())
                : co_await session.port.executor.admission().WaitForRoute(session, slot,
                                                                          /*is_write=*/true);
   if (refusal) co_return MakeError(ErrorCode::kUnavailable, "{}", refusal->message);

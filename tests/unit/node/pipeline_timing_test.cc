@@ -153,5 +153,32 @@ TEST_F(PipelineTimingTest, RedirectCoversThePipelineDuringWhichItsCopyIsPromoted
   }
 }
 
+// The simulator's sockets date each packet exactly, even while their machine is paused.
+TEST(PipelineStallTest, StallOfTheServerIsNoPauseOfTheSender) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.AddMachine("server");
+  MemoryQuota quota(kMiB);
+  for (const bool is_stall : {true, false}) {
+    InputTimer timer;
+    PipelineRefusals refusals(machine, quota, &timer);
+    const auto receive_input = [&](MonotonicTime last_poll_time) {
+      timer.RecordArrival(machine.Now(), last_poll_time);
+      timer.RecordRead(machine.Now());
+      timer.PublishInput();
+    };
+    receive_input(machine.Now());
+    refusals.AddRefusal(SlotId{1}, Refusal::ForRedirect(SlotId{1}, "other", 1), /*reply_number=*/0,
+                        /*starts_draining=*/false);
+    refusals.RecordSentReplies(1);
+    refusals.BeginReceive(/*has_partial_request=*/false);
+    const MonotonicTime start_time = machine.Now();
+    simulation.RunFor(2s);
+    receive_input(is_stall ? start_time : machine.Now());
+    refusals.EndReceive();
+    EXPECT_EQ(refusals.FindRefusal(SlotId{1}, ServingRole::kPrimary) != nullptr, is_stall);
+    EXPECT_EQ(timer.published().sender_pause_sum, is_stall ? kMaxPollInterval : 2s);
+  }
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -241,6 +241,30 @@ TEST_F(RequestOrderTest, PlannedFailoverWaitsUntilTheRedirectsOfAMultiplexingCli
   EXPECT_EQ(client.Call("APPEND b second"), kClosed);
 }
 
+// The hold of a renewed redirect is nearly its recommended timeout, after which it repeats writes.
+TEST_F(RequestOrderTest, PlannedFailoverWaitsUntilTheRedirectsOfRedisPyExpire) {
+  const Endpoint replica = GetReplica();
+  TestClient client = Connect(replica);
+  ASSERT_EQ(client.Call("CLIENT SETINFO lib-name redis-py"), "OK");
+  ASSERT_THAT(client.Call("APPEND b first"), StartsWith("MOVED"));
+  MovePrimary(replica);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(client.Call("APPEND b second"), kClosed);
+}
+
+TEST_F(RequestOrderTest, RenewedRedirectCoversOneShardMessageButNotItsRetry) {
+  for (const Duration delay : {Duration(0s), Duration(1s)}) {
+    const Endpoint replica = GetReplica();
+    TestClient client = Connect(replica);
+    ASSERT_THAT(client.Call("APPEND b first"), StartsWith("MOVED"));
+    simulation_.RunFor(delay);
+    MovePrimary(replica);
+    simulation_.RunFor(2s);
+    EXPECT_THAT(client.Call("SPUBLISH b appended"), StartsWith("MOVED"));
+    EXPECT_EQ(client.Call("SPUBLISH b appended"), "0");
+  }
+}
+
 TEST_F(RequestOrderTest, PromotionClosesNoOtherConnection) {
   const Endpoint replica = GetReplica();
   TestClient unused_client = Connect(replica);
