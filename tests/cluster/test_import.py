@@ -277,19 +277,21 @@ def test_source_with_tls_and_a_password(cluster, start_source, start_importer, t
     )
     execute_commands(source, list_shop_commands("shop:", large_count=1000))
     flags = [part for name, path in files.items() for part in (f"--redis-tls-{name}-file", path)]
-    assert "WRONGPASS" in read_error(
-        start_importer(cluster, f"rediss://admin:x@{source.address}", *flags)
-    )
+    url = f"rediss://admin@{source.address}"
+    (password_file := tmp_path / "redis-password").write_text("x\n")
+    login_flags = (*flags, "--redis-password-file", password_file)
+    assert "WRONGPASS" in read_error(start_importer(cluster, url, *login_flags))
+    importer = start_importer(cluster, f"rediss://admin:p%40ss%2Fword@{source.address}", *flags)
+    assert importer.wait_for_exit() != 0
+    assert "Use --redis-password-file" in importer.read_log()
     assert "certificate" in read_error(start_importer(cluster, f"rediss://{source.address}"))
     assert get_import_status(cluster)["state"] == "none"
 
-    importer = start_importer(cluster, f"rediss://admin:p%40ss%2Fword@{source.address}", *flags)
-    assert importer.wait_for_state()["source"] == f"rediss://admin@{source.address}"
+    password_file.write_text("p@ss/word\n")
+    importer = start_importer(cluster, url, *login_flags)
+    assert importer.wait_for_state()["source"] == url
     increment_counters(source)
-    (password_file := tmp_path / "redis-password").write_text("p@ss/word\n")
-    finish_and_compare(
-        cluster, [importer], [source], *flags, "--redis-password-file", password_file
-    )
+    finish_and_compare(cluster, [importer], [source], *login_flags)
 
 
 @pytest.mark.parametrize("flags", [(), ("--scan",)])

@@ -144,6 +144,13 @@ class ThreadedStore final : public ObjectStore {
 Result<std::unique_ptr<BlockingStore>> MakeBlockingStore(const ObjectLocation& location) {
   constexpr std::string_view kS3Scheme = "s3://";
   constexpr std::string_view kFileScheme = "file://";
+  // The other errors quote the URL.
+  if (!location.url.starts_with("file:///") &&
+      location.url.find_first_of("@?") != std::string::npos) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the URL must not have credentials or a query, expected s3://BUCKET/PREFIX or "
+                     "file:///DIRECTORY; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead");
+  }
   if (location.url.starts_with(kS3Scheme)) {
     return MakeS3Store(location.url.substr(kS3Scheme.size()), location.endpoint);
   }

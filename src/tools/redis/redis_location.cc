@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include "runtime/security/secret_text.h"
 #include "server/resp/numbers.h"
 
 namespace pinkv {
@@ -17,8 +16,7 @@ constexpr const char* kSystemCaFile = "/etc/ssl/certs/ca-certificates.crt";
 
 std::unexpected<Error> MakeUrlError(std::string_view cause) {
   return MakeError(ErrorCode::kInvalidArgument,
-                   "invalid URL: {}; expected redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]",
-                   cause);
+                   "invalid URL: {}; expected redis[s]://[USER@]HOST[:PORT][/DATABASE]", cause);
 }
 
 Result<std::string> DecodePercentEscapes(std::string_view text) {
@@ -29,26 +27,13 @@ Result<std::string> DecodePercentEscapes(std::string_view text) {
       const std::string_view digits = text.substr(index + 1, 2);
       if (digits.size() < 2 ||
           std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.end()) {
-        return MakeUrlError("a % in the user or the password is not followed by two hex digits");
+        return MakeUrlError("a % in the user is not followed by two hex digits");
       }
       index += digits.size();
     }
     decoded.push_back(static_cast<char>(byte));
   }
   return decoded;
-}
-
-Status ParseUserInformation(std::string_view text, ClientCredentials& credentials) {
-  const size_t separator = text.find(':');
-  if (separator != 0 && !text.empty()) {
-    ASSIGN_OR_RETURN(credentials.user, DecodePercentEscapes(text.substr(0, separator)));
-  }
-  if (separator == std::string_view::npos) return {};
-  ASSIGN_OR_RETURN(const std::string password, DecodePercentEscapes(text.substr(separator + 1)));
-  Result<Secret> secret = Secret::Parse(fmt::format("{}{}", kLiteralPrefix, password));
-  if (!secret) return MakeUrlError(fmt::format("the password {}", secret.error()));
-  credentials.password = std::move(*secret);
-  return {};
 }
 
 Status ParseHostsAndDatabase(std::string_view text, RedisLocation& location) {
@@ -84,16 +69,23 @@ Result<RedisLocation> LoadRedisLocation(const RedisLocationFlags& flags,
 
   RedisLocation location{.credentials = {.user = "default"}};
   if (const size_t separator = url.rfind('@'); separator != std::string_view::npos) {
-    RETURN_IF_ERROR(ParseUserInformation(url.substr(0, separator), location.credentials));
+    const std::string_view user = url.substr(0, separator);
+    if (user.contains(':')) {
+      return MakeUrlError(
+          fmt::format("it has a password, which every local user can read in a command line. Use "
+                      "--redis-password-file or {} instead",
+                      password_variable));
+    }
+    if (!user.empty()) {
+      ASSIGN_OR_RETURN(location.credentials.user, DecodePercentEscapes(user));
+    }
     url.remove_prefix(separator + 1);
   }
   RETURN_IF_ERROR(ParseHostsAndDatabase(url, location));
 
   SettingFiles files;
-  if (location.credentials.password.empty()) {
-    ASSIGN_OR_RETURN(location.credentials.password,
-                     Secret::Load(files, flags.password_file, password_variable));
-  }
+  ASSIGN_OR_RETURN(location.credentials.password,
+                   Secret::Load(files, flags.password_file, password_variable));
   if (uses_tls) {
     const TlsOptions options{
         .ca_file = flags.tls_ca_file.empty() ? kSystemCaFile : flags.tls_ca_file,

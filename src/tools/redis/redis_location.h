@@ -18,7 +18,7 @@ struct RedisLocation {
 
 // The command-line form of RedisLocation. An empty member is not set.
 struct RedisLocationFlags {
-  // redis[s]://[USER[:PASSWORD]@]HOST[:PORT][,HOST[:PORT]...][/DATABASE]
+  // redis[s]://[USER@]HOST[:PORT][,HOST[:PORT]...][/DATABASE]
   std::string url;
   std::string password_file;
   std::string tls_ca_file;  // With rediss, the default is the system's authorities.
@@ -26,8 +26,8 @@ struct RedisLocationFlags {
   std::string tls_key_file;
 };
 
-// The password comes from the URL, the file or `password_variable`, in this order. No error
-// message contains it. Blocks.
+// The password comes from the file, or else from `password_variable`. A URL with a password is
+// refused, and no error message quotes the URL. Blocks.
 Result<RedisLocation> LoadRedisLocation(const RedisLocationFlags& flags,
                                         const char* password_variable);
 

@@ -52,6 +52,15 @@ TEST_F(DirectoryStoreTest, CreatesReadsListsAndDeletes) {
   EXPECT_EQ(GetErrorCode(runtime_->RunTask(store_->ReadObject("a/1", 1))), ErrorCode::kNotFound);
 }
 
+TEST_F(DirectoryStoreTest, UrlWithCredentialsIsRefusedAndNotQuoted) {
+  for (const char* url : {"s3://key:hunter2@bucket/shop", "https://key:hunter2@host/bucket",
+                          "s3://bucket/shop?secret=hunter2"}) {
+    const Result<OpenedObjectStore> store = Open({url});
+    ASSERT_EQ(GetErrorCode(store), ErrorCode::kInvalidArgument) << url;
+    EXPECT_THAT(store.error().message, testing::Not(testing::HasSubstr("hunter2")));
+  }
+}
+
 TEST_F(DirectoryStoreTest, ObjectsOfRootBelongToTheOwnerOfTheDirectory) {
   constexpr uid_t kNodeUser = 65534;
   if (chown(directory_.path().c_str(), kNodeUser, kNodeUser) != 0) GTEST_SKIP() << "needs root";

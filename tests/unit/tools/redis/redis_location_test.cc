@@ -27,18 +27,18 @@ TEST(RedisLocationTest, HostAloneHasTheDefaults) {
 }
 
 TEST(RedisLocationTest, EveryPartIsParsed) {
-  const RedisLocation location = Unwrap(LoadUrl("redis://a%3ab:#p@:/%25 @one:1,[::1],[::2]:3/7"));
+  const RedisLocation location = Unwrap(LoadUrl("redis://a%3ab#@/%25 @one:1,[::1],[::2]:3/7"));
   EXPECT_THAT(location.seeds,
               ElementsAre(Endpoint{"one", 1}, Endpoint{"::1", 6379}, Endpoint{"::2", 3}));
-  EXPECT_EQ(location.credentials.user, "a:b");
-  EXPECT_EQ(location.credentials.password.RevealValue(), "#p@:/% ");
+  EXPECT_EQ(location.credentials.user, "a:b#@/% ");
   EXPECT_EQ(location.database, 7);
 }
 
-TEST(RedisLocationTest, ErrorOmitsThePassword) {
-  for (const char* url : {"http://:hunter2@host", "redis://:hunter2@", "redis://user:hunter2",
-                          "redis://:hunter2%g0@host", "redis://:hunter2%@host",
-                          "redis://:hunter2@host/x", "redis://:hunter2@host:99999"}) {
+TEST(RedisLocationTest, PasswordIsRefusedAndNotQuoted) {
+  for (const char* url :
+       {"redis://:hunter2@host", "redis://user:hunter2@host", "http://:hunter2@host",
+        "redis://:hunter2@", "redis://user:hunter2", "redis://:hunter2%g0@host",
+        "redis://:hunter2%@host", "redis://:hunter2@host/x", "redis://:hunter2@host:99999"}) {
     const Result<RedisLocation> location = LoadUrl(url);
     ASSERT_EQ(GetErrorCode(location), ErrorCode::kInvalidArgument) << url;
     EXPECT_THAT(location.error().message, Not(HasSubstr("hunter2")));
