@@ -111,6 +111,7 @@ Task<Status> ExportArchive(Runtime& runtime, const ExportArguments& arguments,
   options.scratch = {directory + "/mirror", kMirrorCacheBytes};
   options.report_progress = [](std::string_view text) { PrintText(stderr, "{}\n", text); };
   RedisCluster target(runtime, std::move(location));
+  CO_RETURN_IF_ERROR(co_await target.CheckSeedsShareData());
   CO_ASSIGN_OR_RETURN(const UnixMillis time, co_await RunExport(*source, target, options));
   PrintText(stdout, "The target has every write before {}.\n", archive::FormatTime(time));
   co_return {};
@@ -123,6 +124,7 @@ Status RunExportCommand(const ExportArguments& arguments) {
   if (arguments.finishes) {
     return RunOnEventLoop([&](Runtime& runtime) -> Task<Status> {
       RedisCluster target(runtime, location);
+      CO_RETURN_IF_ERROR(co_await target.CheckSeedsShareData());
       CO_RETURN_IF_ERROR(
           co_await RequestExportFinish(target, 1s * arguments.timeout_seconds.value_or(30)));
       PrintText(stdout, "The target has every write, and the export has ended.\n");

@@ -100,10 +100,45 @@ Task<Result<RedisCluster::NodeView>> RedisCluster::FetchView(Endpoint endpoint) 
   NodeView view;
   CO_ASSIGN_OR_RETURN(view.topology, ParseRedisTopology(reply, endpoint));
   if (view.topology.is_cluster) co_return view;
-  CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection.Call({"INFO", "replication"}));
+  CO_ASSIGN_OR_RETURN(const ReplyView info, co_await connection.Call({"INFO"}));
   view.is_single_replica = FindInfoField(info.text(), "role") == "slave";
   view.replication_id = FindInfoField(info.text(), "master_replid").value_or("");
+  // A primary that restarts from a snapshot reports that snapshot's history too.
+  if (FindInfoField(info.text(), "total_net_repl_input_bytes") != "0") {
+    view.inherited_id = FindInfoField(info.text(), "master_replid2");
+  }
   co_return view;
+}
+
+void RedisCluster::SetFollowedServer(FollowedServer server) {
+  std::erase(nodes_, server.endpoint);
+  nodes_.insert(nodes_.begin(), server.endpoint);
+  followed_server_ = std::move(server);
+}
+
+RedisTopology RedisCluster::FollowServer(NodeView view) {
+  SetFollowedServer({view.topology.shards.front().primary, std::move(view.replication_id)});
+  return std::move(view.topology);
+}
+
+Status RedisCluster::CheckContinuity(const Endpoint& node, const NodeView& view) const {
+  if (!cluster_node_ids_.empty()) {
+    const auto has_known_node = [&](const RedisShard& shard) {
+      return std::ranges::any_of(
+          shard.node_ids, [&](const std::string& id) { return cluster_node_ids_.contains(id); });
+    };
+    if (std::ranges::any_of(view.topology.shards, has_known_node)) return {};
+    return MakeError(ErrorCode::kUnavailable, "{} is not a node of the same cluster",
+                     node.ToString());
+  }
+  if (view.topology.is_cluster || !followed_server_ || followed_server_->endpoint == node ||
+      view.HasHistory(followed_server_->replication_id)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "{0} is not a successor of {1}, so it may have outdated data. If {0} is the "
+                   "right server, run this command with a URL that omits {1}",
+                   node.ToString(), followed_server_->endpoint.ToString());
 }
 
 void RedisCluster::AddNodes(const RedisTopology& topology) {
@@ -113,25 +148,37 @@ void RedisCluster::AddNodes(const RedisTopology& topology) {
   for (const RedisShard& shard : topology.shards) {
     add_node(shard.primary);
     std::ranges::for_each(shard.replicas, add_node);
+    if (topology.is_cluster) cluster_node_ids_.insert(shard.node_ids.begin(), shard.node_ids.end());
   }
 }
 
 Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
   const std::vector<Endpoint> nodes = nodes_;
-  std::optional<RedisTopology> replica_topology;
+  std::optional<NodeView> fallback;  // Unless a later node is a primary with the followed history.
   std::optional<Error> first_error;
+  std::optional<Error> continuity_error;
   for (const Endpoint& node : nodes) {
     Result<NodeView> view = co_await WithTimeout(runtime_, kTopologyTimeout, FetchView(node));
-    if (view && !view->is_single_replica) {
-      AddNodes(view->topology);
-      // A node that is cut off keeps an old view, so no node of a cluster is always the first.
-      // A former single primary restarts as a primary, with old data, so its successor stays first.
-      std::ranges::rotate(
-          nodes_, view->topology.is_cluster ? nodes_.begin() + 1 : std::ranges::find(nodes_, node));
-      co_return std::move(view->topology);
-    }
     if (view) {
-      if (!replica_topology) replica_topology = std::move(view->topology);
+      if (const Status status = CheckContinuity(node, *view); !status) {
+        continuity_error = status.error();
+        continue;
+      }
+      if (view->topology.is_cluster) {
+        AddNodes(view->topology);
+        // A node that is cut off keeps an old view, so no node of a cluster is always the first.
+        std::ranges::rotate(nodes_, nodes_.begin() + 1);
+        co_return std::move(view->topology);
+      }
+      if (view->is_single_replica) {
+        // A followed server that has become a replica leads to its new primary.
+        if (followed_server_ && followed_server_->endpoint == node) {
+          followed_server_->replication_id = view->replication_id;
+        }
+      } else if (!followed_server_ || view->HasHistory(followed_server_->replication_id)) {
+        co_return FollowServer(std::move(*view));
+      }
+      if (!fallback) fallback = std::move(*view);
       continue;
     }
     Error error = view.error();
@@ -141,8 +188,13 @@ Task<Result<RedisTopology>> RedisCluster::FetchTopology() {
     if (!IsTransientError(error)) co_return std::unexpected(std::move(error));
     if (!first_error) first_error = std::move(error);
   }
-  if (replica_topology) co_return std::move(*replica_topology);
-  co_return std::unexpected(first_error.value_or(Error{}));
+  if (fallback) {
+    // A concurrent call may have found a successor meanwhile.
+    CO_RETURN_IF_ERROR(CheckContinuity(fallback->topology.shards.front().primary, *fallback));
+    co_return FollowServer(std::move(*fallback));
+  }
+  if (first_error && continuity_error) first_error->message += "; " + continuity_error->message;
+  co_return std::unexpected(first_error.value_or(continuity_error.value_or(Error{})));
 }
 
 bool RedisCluster::NodeView::SharesDataWith(const NodeView& other) const {

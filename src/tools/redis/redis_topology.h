@@ -1,6 +1,8 @@
 // Which servers of a Redis cluster own which slots. A single server owns all of them.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +31,12 @@ struct RedisTopology {
 // `reply` is the answer of `source` to CLUSTER SLOTS.
 Result<RedisTopology> ParseRedisTopology(ReplyView reply, const Endpoint& source);
 
+// A server without a cluster, and the replication history that it had last.
+struct FollowedServer {
+  Endpoint endpoint;
+  std::string replication_id;
+};
+
 // Remembers every node that it has heard of, so that it outlives its seeds.
 class RedisCluster {
  public:
@@ -40,9 +48,14 @@ class RedisCluster {
 
   // Also selects the URL's database.
   Task<Result<RedisConnection>> Connect(Endpoint endpoint) const;
+  // Continues from the last FetchTopology of an earlier process. It has no effect on a cluster.
+  void SetFollowedServer(FollowedServer server);
   // Asks the known nodes in turn, each call starting with another. Calls may be concurrent. Without
-  // a cluster, the result is the previous one while that answers as a primary. Otherwise it is the
-  // first seed that does, or else the first replica.
+  // a cluster, the result is the first primary that continues the previous result's history.
+  // Otherwise it is the previous result's server, or else the first replica.
+  //
+  // It skips a server with other data than the earlier results: a node of another cluster, or a
+  // single server that neither has the followed one's history nor was promoted from it.
   Task<Result<RedisTopology>> FetchTopology();
   // Fails with kConflict if two seeds have separate data: they are primaries without a cluster, or
   // belong to different clusters. It ignores the seeds that do not answer.
@@ -51,18 +64,28 @@ class RedisCluster {
  private:
   struct NodeView {
     bool SharesDataWith(const NodeView& other) const;
+    bool HasHistory(const std::string& id) const {
+      return replication_id == id || inherited_id == id;
+    }
 
     RedisTopology topology;
     bool is_single_replica = false;
     std::string replication_id;  // Without a cluster.
+    // The history that it has received as a replica, before its current one.
+    std::optional<std::string> inherited_id;
   };
 
   Task<Result<NodeView>> FetchView(Endpoint endpoint) const;
+  // Fails with kUnavailable if FetchTopology must skip `node`.
+  Status CheckContinuity(const Endpoint& node, const NodeView& view) const;
+  RedisTopology FollowServer(NodeView view);
   void AddNodes(const RedisTopology& topology);
 
   Runtime& runtime_;
   RedisLocation location_;
   std::vector<Endpoint> nodes_;
+  std::set<std::string> cluster_node_ids_;
+  std::optional<FollowedServer> followed_server_;
 };
 
 }  // namespace pinkv
