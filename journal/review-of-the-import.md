@@ -12,7 +12,7 @@ Valkey 9.1 and Redis 8.8. Comparisons covered every key, member and deadline. Th
 | After `recover-shard`, an importer that wrote no more to the lost slots kept reporting `following`. `import finish` then waited until the test ended, with the writers stopped, because the source's pings counted as progress. | The importer polls the recovery epochs and takes new snapshots. The finish ignores the offset of another layout. |
 | An interrupted abort showed as `copying` | The state `aborting` |
 | The documented permissions lacked PING | Documented |
-| FAILOVER without `TO` can choose the importer. The source then replicates from port 0, and takes no writes. | Documented. Acknowledging a lower offset would avoid it, but makes each SHUTDOWN wait for the importer. |
+| FAILOVER without `TO` can choose the importer. The source then replicates from port 0, and takes no writes. | [Bug 512](bug-512-failover-chooses-importer.md) |
 
 ## What held
 
@@ -33,8 +33,8 @@ Valkey 9.1 and Redis 8.8. Comparisons covered every key, member and deadline. Th
 
 ## Small differences that remain
 
-- Valkey's COPY leaves out expired fields that it has not removed. pinkv's copy keeps them until the
-  finish, which fails if it samples that key. A new snapshot corrects it.
+- Valkey's COPY leaves out expired fields that it has not removed. That was not small:
+  [bug 511](bug-511-import-differs-silently.md).
 - A pending entry that XNACK has released gets a consumer with an empty name.
 - One ZPOPMIN of over 131,072 members stops the importer, which then takes a snapshot.
 - Six values of 64 MiB took the importer to 1.2 GiB, and the finish, which reads sampled members whole,

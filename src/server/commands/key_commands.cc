@@ -63,12 +63,20 @@ Task<Status> HandleRename(CommandContext& context, bool replaces) {
   co_return {};
 }
 
-// Returns whether REPLACE is among the options.
-Result<bool> ParseCopyOptions(Arguments options) {
+struct CopyOptions {
   bool replaces = false;
+  // The copy fails if a field's deadline is not later. Only an outside source may ask for it.
+  std::optional<UnixMillis> unexpired_time;
+};
+
+Result<CopyOptions> ParseCopyOptions(Arguments options, bool is_following) {
+  CopyOptions parsed;
   for (size_t index = 0; index < options.size(); ++index) {
     if (IsKeyword(options[index], "replace")) {
-      replaces = true;
+      parsed.replaces = true;
+    } else if (is_following && IsKeyword(options[index], "unexpiredat") &&
+               index + 1 < options.size()) {
+      ASSIGN_OR_RETURN(parsed.unexpired_time, ParseIntegerArgument(options[++index]));
     } else if (IsKeyword(options[index], "db") && index + 1 < options.size()) {
       ASSIGN_OR_RETURN(const int64_t database, ParseIntegerArgument(options[++index]));
       if (database != 0) return MakeUserError("ERR DB index is out of range");
@@ -76,7 +84,7 @@ Result<bool> ParseCopyOptions(Arguments options) {
       return MakeUserError(kSyntaxError);
     }
   }
-  return replaces;
+  return parsed;
 }
 
 Task<Status> CopyIndexedCollection(CommandContext& context, KeyInfo info) {
@@ -95,12 +103,18 @@ Task<Status> HandleCopy(CommandContext& context) {
   Transaction& transaction = context.transaction;
   const Key& source = context.keys[0];
   const Key& destination = context.keys[1];
-  CO_ASSIGN_OR_RETURN(const bool replaces, ParseCopyOptions(context.arguments.subspan(3)));
+  CO_ASSIGN_OR_RETURN(const CopyOptions options,
+                      ParseCopyOptions(context.arguments.subspan(3), transaction.is_following()));
   if (source.name == destination.name) {
     co_return MakeUserError("ERR source and destination objects are the same");
   }
   const std::optional<KeyInfo> info = transaction.Find(source);
-  const bool is_copied = info && (replaces || !transaction.Find(destination));
+  if (options.unexpired_time && info && !info->field_deadlines.empty() &&
+      info->field_deadlines.earliest <= *options.unexpired_time) {
+    co_return MakeUserError(
+        "ERR the hash has an expired field, which the source may have omitted from its copy");
+  }
+  const bool is_copied = info && (options.replaces || !transaction.Find(destination));
   context.reply.WriteInteger(is_copied);
   if (!is_copied) co_return {};
   if (info->collection.value != 0 && !info->IsPagedString()) {

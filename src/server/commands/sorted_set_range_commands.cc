@@ -1,4 +1,7 @@
 // Sorted-set commands on ranges of ranks, scores or names.
+#include <string>
+#include <vector>
+
 #include "server/commands/families.h"
 #include "server/commands/handler_support.h"
 #include "server/commands/member_list.h"
@@ -21,6 +24,7 @@ struct RangeSyntax {
 struct RangeQuery {
   SortedSetRange range;
   Direction direction = kAscending;
+  bool is_lexicographic = false;
   bool includes_scores = false;
   int64_t offset = 0;  // A negative offset selects nothing.
   int64_t limit = -1;  // A negative limit selects everything.
@@ -59,10 +63,39 @@ Result<RangeQuery> ParseRangeQuery(Arguments arguments, RangeSyntax syntax) {
     return MakeUserError("ERR syntax error, WITHSCORES not supported in combination with BYLEX");
   }
   if (kind == kRank) query.offset = 0;
+  query.is_lexicographic = kind == kName;
   query.direction = syntax.direction.value_or(kAscending);
   ASSIGN_OR_RETURN(query.range,
                    SortedSetRange::Parse(kind, query.direction, arguments[0], arguments[1]));
   return query;
+}
+
+// For a write of an outside source. Its result for a lexicographic range with these `bounds`
+// depends on its encoding and its random skip list, unless the names ascend with the ranks.
+Task<Status> CheckNamesAscend(Collection& set, Arguments bounds) {
+  const auto is_infinite = [](std::string_view bound) { return bound == "-" || bound == "+"; };
+  if (!set.exists() || (is_infinite(bounds[0]) && is_infinite(bounds[1]))) co_return {};
+  CO_ASSIGN_OR_RETURN(const uint64_t member_count, co_await set.CountMembers());
+  std::vector<double> scores;
+  const auto add_score = [&](const CollectionMember& member) {
+    scores.push_back(member.score);
+    return false;
+  };
+  for (const uint64_t rank : {uint64_t{0}, member_count - 1}) {
+    CO_RETURN_IF_ERROR(co_await set.ScanRanks({rank, rank + 1}, kAscending, add_score));
+  }
+  if (scores.front() == scores.back()) co_return {};
+  std::string previous_name;
+  bool names_ascend = true;
+  const auto compare_name = [&](const CollectionMember& member) {
+    names_ascend = member.name >= previous_name;
+    previous_name = member.name;
+    return names_ascend;
+  };
+  CO_RETURN_IF_ERROR(co_await set.ScanRanks({0, member_count}, kAscending, compare_name));
+  if (names_ascend) co_return {};
+  co_return MakeUserError(
+      "ERR the lexicographic range is undefined, because the names do not ascend with the scores");
 }
 
 Task<Status> ExecuteRangeQuery(CommandContext& context, RangeSyntax syntax) {
@@ -70,6 +103,9 @@ Task<Status> ExecuteRangeQuery(CommandContext& context, RangeSyntax syntax) {
                       ParseRangeQuery(context.arguments.subspan(1 + context.keys.size()), syntax));
   Collection set(context.transaction, context.keys.back(), ValueType::kSortedSet);
   CO_RETURN_IF_ERROR(co_await set.Open());
+  if (syntax.stores && query.is_lexicographic && context.transaction.is_following()) {
+    CO_RETURN_IF_ERROR(co_await CheckNamesAscend(set, context.arguments.subspan(3)));
+  }
   CO_ASSIGN_OR_RETURN(RankRange ranks, co_await query.range.Resolve(set));
   ranks = query.ApplyLimit(ranks);
   if (syntax.stores) {
@@ -98,6 +134,9 @@ Task<Status> CountOrRemoveRange(CommandContext& context, RangeKind kind, bool re
       SortedSetRange::Parse(kind, kAscending, context.arguments[2], context.arguments[3]));
   Collection set(context.transaction, context.keys[0], ValueType::kSortedSet);
   CO_RETURN_IF_ERROR(co_await set.Open());
+  if (removes && kind == kName && context.transaction.is_following()) {
+    CO_RETURN_IF_ERROR(co_await CheckNamesAscend(set, context.arguments.subspan(2)));
+  }
   CO_ASSIGN_OR_RETURN(const RankRange ranks, co_await range.Resolve(set));
   context.reply.WriteInteger(ranks.size());
   if (!removes || ranks.size() == 0) co_return {};

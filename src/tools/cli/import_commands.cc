@@ -15,6 +15,7 @@ namespace pinkv {
 namespace {
 
 constexpr Duration kFollowingReportInterval = 10s;
+constexpr Duration kFormatLevelTimeout = 10s;
 
 std::string FormatMillis(uint64_t millis) {
   return FormatDuration(std::chrono::milliseconds(millis));
@@ -125,6 +126,9 @@ Task<Status> RunImport(ClusterClient& client, PeerOptions peer, RedisLocationFla
   CO_ASSIGN_OR_RETURN(options.source, LoadRedisLocation(source, kRedisPasswordVariable));
   CO_RETURN_IF_ERROR(RaiseOpenFileLimit());
   CO_ASSIGN_OR_RETURN(const ClusterAccess cluster, co_await ConnectForImport(client, peer));
+  const auto level_reply = co_await client.QueryAnyNode(
+      {"check-format-level", std::to_string(kVersion06FormatLevel)}, kFormatLevelTimeout);
+  options.has_format_level_6 = level_reply.has_value();
   MonotonicTime next_report_time;
   const auto print_progress = [&](const std::vector<ShardProgress>& shards) {
     ImportTotals totals;

@@ -51,10 +51,31 @@ size_t FindTrimLimit(Arguments arguments) {
   return 0;
 }
 
-bool CopiesToAnotherDatabase(Arguments arguments) {
-  return arguments.size() > 3 && std::ranges::any_of(arguments.subspan(3), [](auto argument) {
-           return IsKeyword(argument, "db");
-         });
+// The operand of the last DB option of COPY.
+std::optional<std::string_view> FindCopyDatabase(Arguments arguments) {
+  std::optional<std::string_view> database;
+  for (size_t index = 3; index + 1 < arguments.size(); ++index) {
+    if (IsKeyword(arguments[index], "db")) database = arguments[++index];
+  }
+  return database;
+}
+
+// Of ZRANGESTORE. A range of ranks ignores its offset.
+bool HasNegativeRangeOffset(Arguments arguments) {
+  bool is_negative = false;
+  bool is_rank_range = true;
+  for (size_t index = 5; index < arguments.size(); ++index) {
+    if (IsAnyKeyword(arguments[index], {"byscore", "bylex"})) is_rank_range = false;
+    if (IsKeyword(arguments[index - 1], "limit")) is_negative = arguments[index].starts_with('-');
+  }
+  return is_negative && !is_rank_range;
+}
+
+// Redis' range check overflows for a SET of `value`, and takes it for one above the maximum.
+bool OverflowsBitFieldCheck(std::string_view type, std::string_view value) {
+  const int64_t bit_count = type.starts_with('i') ? ParseInteger(type.substr(1)).value_or(0) : 0;
+  return bit_count > 0 && bit_count < 64 &&
+         ParseInteger(value).value_or(0) < INT64_MIN + (int64_t{1} << (bit_count - 1));
 }
 
 }  // namespace
@@ -67,8 +88,12 @@ Result<CommandTranslator::Effect> CommandTranslator::TranslateCommand(Arguments 
   if (entry->command.name == "pfcount") return Effect::kNone;
   const Result<bool> is_imported = scope_.ImportsDatabase(database_);
   if (!is_imported) return MakeCommandError(arguments, is_imported.error().message);
-  if (entry->command.name == "copy" && CopiesToAnotherDatabase(arguments)) {
-    return MakeCommandError(arguments, "pinkv has only one database");
+  if (const auto database =
+          entry->command.name == "copy" ? FindCopyDatabase(arguments) : std::nullopt) {
+    if (IsExcludedDatabase(*database)) return Effect::kNone;
+    if (ParseInteger(*database) != static_cast<int64_t>(database_)) {
+      return MakeCommandError(arguments, "pinkv has only one database");
+    }
   }
   if (!*is_imported) return Effect::kNone;
   const Result<const Command*> command = table_.Resolve(arguments);
@@ -107,11 +132,27 @@ Result<CommandTranslator::Effect> CommandTranslator::TranslateKeylessCommand(Arg
                             "the source replicates scripts instead of their effects. Set "
                             "lua-replicate-commands to yes");
   }
+  // Function libraries belong to no database, and the source has none that it could delete.
+  if (IsKeyword(name, "function")) {
+    if (arguments.size() > 1 && IsAnyKeyword(arguments[1], {"flush", "delete"})) {
+      return Effect::kNone;
+    }
+    return MakeCommandError(arguments, "pinkv lacks function libraries");
+  }
   if (IsAnyKeyword(name, {"move", "swapdb"})) {
+    if (arguments.size() == 3 && IsExcludedDatabase(arguments[2]) &&
+        (IsKeyword(name, "move") ? !is_imported : IsExcludedDatabase(arguments[1]))) {
+      return Effect::kNone;
+    }
     return MakeCommandError(arguments, "pinkv has only one database");
   }
   if (scope_.ImportsDatabase(database_) == false) return Effect::kNone;
   return MakeCommandError(arguments, "pinkv lacks that command");
+}
+
+bool CommandTranslator::IsExcludedDatabase(std::string_view database) const {
+  const std::optional<int64_t> number = ParseInteger(database);
+  return number && scope_.ImportsDatabase(*number) == false;
 }
 
 Status CommandTranslator::TranslateWrite(const Command& command, Arguments arguments,
@@ -152,7 +193,44 @@ Result<Arguments> CommandTranslator::RewriteArguments(std::string_view name, Arg
     rewritten_.erase(limit, limit + 2);
     return rewritten_;
   }
+  if (name == "copy") return RewriteCopy(arguments, get_time);
+  if (name == "bitfield") return RewriteBitField(arguments);
+  // It is replicated only for an entry that is pending afterwards.
+  if (name == "xclaim" && dialect_.keeps_claims_of_deleted_entries) {
+    rewritten_.assign(arguments.begin(), arguments.end());
+    rewritten_.emplace_back("DELETED");
+    return rewritten_;
+  }
+  if (name == "zrangestore" && dialect_.has_negative_range_offsets &&
+      HasNegativeRangeOffset(arguments)) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "the result of a negative LIMIT offset depends on the source's encoding of "
+                     "the sorted set");
+  }
   return arguments;
+}
+
+// COPY is replicated only if it has written its destination.
+Arguments CommandTranslator::RewriteCopy(Arguments arguments, Clock get_time) {
+  rewritten_ = {"COPY", arguments[1], arguments[2], "REPLACE"};
+  if (dialect_.omits_expired_fields_from_copies) {
+    deadline_ = fmt::to_string(get_time());
+    rewritten_.insert(rewritten_.end(), {"UNEXPIREDAT", deadline_});
+  }
+  return rewritten_;
+}
+
+Arguments CommandTranslator::RewriteBitField(Arguments arguments) {
+  rewritten_.assign(arguments.begin(), arguments.end());
+  bool saturates = false;
+  for (size_t index = 2; index + 3 < arguments.size(); ++index) {
+    if (IsKeyword(arguments[index], "overflow")) saturates = IsKeyword(arguments[index + 1], "sat");
+    if (saturates && IsKeyword(arguments[index], "set") &&
+        OverflowsBitFieldCheck(arguments[index + 1], arguments[index + 3])) {
+      rewritten_[index + 3] = "9223372036854775807";
+    }
+  }
+  return rewritten_;
 }
 
 // SET is replicated only if its condition has held, so only the deadline matters.

@@ -12,11 +12,20 @@
 
 namespace pinkv {
 
+// How the source's version runs replicated commands differently from pinkv.
+struct SourceDialect {
+  bool keeps_claims_of_deleted_entries = false;
+  // A negative offset of LIMIT selects members in one of its encodings of a sorted set.
+  bool has_negative_range_offsets = false;
+  // Setting it requires format level 6.
+  bool omits_expired_fields_from_copies = false;
+};
+
 class CommandTranslator {
  public:
   // The same command always yields the same calls, and fewer than it has arguments.
   using Sink = absl::FunctionRef<void(SlotId, Arguments)>;
-  // When the source ran the command. It is needed only for the relative TTLs of Redis 6.
+  // When the source ran the command, or slightly later.
   using Clock = absl::FunctionRef<UnixMillis()>;
 
   enum class Effect { kNone, kBeginsBlock, kEndsBlock, kDeletesAllKeys };
@@ -26,6 +35,7 @@ class CommandTranslator {
       : scope_(scope), database_(database) {}
 
   uint64_t database() const { return database_; }
+  void set_dialect(SourceDialect dialect) { dialect_ = dialect; }
 
   // `arguments` is not empty. Fails for every command that changes data in a way that pinkv cannot
   // follow, and then emits nothing more.
@@ -33,10 +43,14 @@ class CommandTranslator {
 
  private:
   Result<Effect> TranslateKeylessCommand(Arguments arguments);
+  // True if `database` is a number, and the URL has selected another one.
+  bool IsExcludedDatabase(std::string_view database) const;
   Status TranslateWrite(const Command& command, Arguments arguments, Clock get_time, Sink sink);
   // Valid until the next call.
   Result<Arguments> RewriteArguments(std::string_view name, Arguments arguments, Clock get_time);
   Result<Arguments> RewriteSet(Arguments arguments, Clock get_time);
+  Arguments RewriteCopy(Arguments arguments, Clock get_time);
+  Arguments RewriteBitField(Arguments arguments);
   // Sets `deadline_`.
   Status ComputeDeadline(std::string_view ttl, int64_t unit_millis, Clock get_time);
   Result<SlotId> FindCommonSlot(const Command& command, Arguments arguments) const;
@@ -45,6 +59,7 @@ class CommandTranslator {
 
   const SourceScope& scope_;
   uint64_t database_;
+  SourceDialect dialect_;
   CommandTable table_;
   std::vector<std::string_view> rewritten_;
   std::vector<std::string_view> part_;

@@ -86,6 +86,8 @@ class Finisher {
     const MonotonicTime quiet_end_time = runtime_.Now() + kMinQuietDuration;
     // A former primary that was not made a replica is quiet, and equals pinkv.
     if (!is_source_cluster_) CO_RETURN_IF_ERROR(co_await source_.CheckSeedsShareData());
+    CO_RETURN_IF_ERROR(co_await ForEachPrimary(
+        [](SourcePrimary& primary) { return CheckHasNoFunctions(*primary.connection); }));
     const Result<FinishReport> report = co_await CompareData();
     if (!report && report.error().code != ErrorCode::kDataLoss) co_return report;
     // StopImporters requires the offsets that were read last.

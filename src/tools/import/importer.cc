@@ -4,6 +4,7 @@
 #include <cctype>
 #include <memory>
 
+#include "tools/import/import_status.h"
 #include "tools/import/shard_follower.h"
 #include "tools/import/shard_scanner.h"
 #include "tools/ingest/following.h"
@@ -36,6 +37,20 @@ std::string FormatSourceUrl(const RedisLocation& source) {
                      source.database ? fmt::format("/{}", *source.database) : "");
 }
 
+// A restarted importer must not take a former primary either. A URL that omits the followed server
+// is the operator's choice of another.
+Task<Status> RestoreFollowedServer(const ClusterAccess& cluster, RedisCluster& source) {
+  CO_ASSIGN_OR_RETURN(const FollowingStatus following, co_await FetchFollowingStatus(cluster));
+  CO_ASSIGN_OR_RETURN(const ImportStatus status,
+                      SummarizeImport(following, cluster.runtime.GetUnixTime()));
+  if (status.shards.size() != 1) co_return {};
+  const ShardProgress& progress = status.shards.begin()->second;
+  if (std::ranges::count(source.location().seeds, progress.primary) > 0) {
+    source.SetFollowedServer({progress.primary, progress.replication_id});
+  }
+  co_return {};
+}
+
 // A seed must answer at once. The other servers get the time for a failover.
 Task<Result<RedisTopology>> InspectSource(RedisCluster& source, bool allows_unusable_types) {
   const MonotonicTime deadline = source.runtime().Now() + kSourceFailoverTimeout;
@@ -51,11 +66,13 @@ Task<Result<RedisTopology>> InspectSource(RedisCluster& source, bool allows_unus
 }
 
 // Returns only a failure.
-Task<Status> WatchTopology(RedisCluster& source, const ShardImports& shards) {
+Task<Status> WatchTopology(ImportContext& context, const ShardImports& shards) {
+  RedisCluster& source = context.source;
   while (true) {
     co_await source.runtime().Sleep(kTopologyInterval);
     // The shards report a source that is unreachable.
     const Result<RedisTopology> topology = co_await source.FetchTopology();
+    context.topology_error = topology ? "" : topology.error().message;
     if (!topology) continue;
     for (const auto& shard : shards) {
       const RedisShard* owner = topology->FindShard(GetProgressSlot(shard->slots()));
@@ -127,6 +144,7 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
   if (!options.scans) CO_RETURN_IF_ERROR(SpoolFile::Create(options.spool_directory));
   RedisCluster source(runtime, options.source);
   CO_RETURN_IF_ERROR(co_await source.CheckSeedsShareData());
+  CO_RETURN_IF_ERROR(co_await RestoreFollowedServer(cluster, source));
   CO_ASSIGN_OR_RETURN(const RedisTopology topology,
                       co_await InspectSource(source, options.allows_unusable_types));
   CO_RETURN_IF_ERROR(
@@ -137,7 +155,8 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
                         topology.is_cluster,
                         options.spool_directory,
                         Semaphore(runtime, kMaxConcurrentSnapshotCount),
-                        /*recovery_epochs=*/{}};
+                        /*recovery_epochs=*/{},
+                        options.has_format_level_6};
   ShardImports shards;
   for (size_t index = options.part_index; index < topology.shards.size();
        index += options.part_count) {
@@ -149,7 +168,7 @@ Task<Status> RunImporter(const ClusterAccess& cluster, ImportOptions options,
   }
   const Status status = co_await Race(
       runtime, RunShards(cluster, shards),
-      Race(runtime, Race(runtime, WatchTopology(source, shards), WatchRecoveries(context)),
+      Race(runtime, Race(runtime, WatchTopology(context, shards), WatchRecoveries(context)),
            ReportProgress(runtime, shards, listener)));
   shards.clear();
   co_return status ? status : co_await ExplainStop(cluster, status.error());

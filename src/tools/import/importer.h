@@ -19,6 +19,7 @@ struct ImportOptions {
   bool scans = false;
   bool allows_unusable_types = false;
   std::string spool_directory;
+  bool has_format_level_6 = false;  // Of the cluster.
 };
 
 // Is called about once a second, with this importer's shards.

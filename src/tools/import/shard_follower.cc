@@ -40,7 +40,12 @@ Task<Status> ShardFollower::Replicate() {
 
 void ShardFollower::UpdateProgress() {
   ShardProgress& progress = this->progress();
-  if (link_ && is_streaming_) link_->SendAcknowledgement(progress.applied_offset);
+  // FAILOVER promotes the first replica that acknowledges the last byte. WAIT does not need that
+  // byte, because it appends a command to the stream, but SHUTDOWN does.
+  const bool omits_last_byte = !is_source_shutting_down_ && progress.applied_offset > 0;
+  if (link_ && is_streaming_) {
+    link_->SendAcknowledgement(progress.applied_offset - (omits_last_byte ? 1 : 0));
+  }
   if (!progress.is_loaded()) return;
   while (samples_.size() > 1 && samples_.front().offset <= progress.applied_offset) {
     samples_.pop_front();
@@ -68,6 +73,10 @@ Task<Result<ReplicationInfo>> ShardFollower::OpenLink(Endpoint primary) {
                           primary.ToString());
     }
   }
+  dialect_ = {
+      .keeps_claims_of_deleted_entries = info.version.redis < 7,
+      .has_negative_range_offsets = info.version.valkey > 0,
+      .omits_expired_fields_from_copies = info.version.valkey >= 9 && context_.has_format_level_6};
   link_ = std::make_unique<ReplicaLink>(std::move(connection));
   co_return info;
 }
@@ -159,6 +168,7 @@ Task<Status> ShardFollower::ApplySnapshotAndStream(Semaphore::Permit permit,
   while (true) {
     while (spool_.empty()) co_await spool_grown_.Wait();
     CO_RETURN_IF_ERROR(spool_.TakeBytes(applier.input()));
+    applier.set_dialect(dialect_);
     CO_RETURN_IF_ERROR(co_await applier.ApplyInput(get_time));
     CO_RETURN_IF_ERROR(co_await writer().ingest_writer().WaitForCapacity());
   }
@@ -176,6 +186,7 @@ Task<Status> ShardFollower::SampleOffsetsOf(Endpoint primary) {
   CO_ASSIGN_OR_RETURN(RedisConnection connection, co_await context_.source.Connect(primary));
   while (true) {
     CO_ASSIGN_OR_RETURN(const ReplicationInfo info, co_await FetchReplicationInfo(connection));
+    is_source_shutting_down_ = info.is_shutting_down;
     if (info.replication_id == progress().replication_id) {
       // A failover has lost these bytes before they arrived.
       while (!samples_.empty() && samples_.back().offset > info.offset) samples_.pop_back();

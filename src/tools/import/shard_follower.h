@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "tools/import/command_translator.h"
 #include "tools/import/replica_link.h"
 #include "tools/import/shard_import.h"
 #include "tools/import/snapshot_loader.h"
@@ -52,6 +53,8 @@ class ShardFollower final : public ShardImport {
   std::unique_ptr<ReplicaLink> link_;
   std::unique_ptr<SnapshotLoader> snapshot_;  // From its request to the end of its load.
   bool is_streaming_ = false;                 // On `link_`.
+  SourceDialect dialect_;                     // Of the last link.
+  bool is_source_shutting_down_ = false;
   uint64_t received_offset_ = 0;
   StreamSpool spool_;
   Notifier spool_grown_;

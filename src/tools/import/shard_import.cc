@@ -113,6 +113,8 @@ Task<Status> ShardImport::DelayRetry(Error error) {
   if (!IsTransientError(error) || !writer_->ingest_writer().status()) {
     co_return std::unexpected(std::move(error));
   }
+  // It also says why no other server takes the place of primary().
+  if (!context_.topology_error.empty()) error.message = context_.topology_error;
   if (error.message != progress().error) {
     LogWarning("shard {}: {}; retrying", primary_.ToString(), error);
   }

@@ -26,6 +26,9 @@ struct ImportContext {
   Semaphore snapshot_permits;
   // After a change, every shard takes a new snapshot.
   RecoveryEpochs recovery_epochs;
+  bool has_format_level_6 = false;
+  // Empty unless the last FetchTopology has failed.
+  std::string topology_error{};
 };
 
 class ShardImport {

@@ -40,6 +40,8 @@ Task<Status> ShardScanner::CopyAndWatch(Endpoint primary) {
   CO_ASSIGN_OR_RETURN(const WriteStatistics statistics, co_await FetchWriteStatistics(connection));
   progress().error.clear();
   if (!progress().is_loaded() || progress().write_digest != statistics.ComputeDigest()) {
+    writer().ResetProgress();
+    progress().replication_id = info.replication_id;
     CO_RETURN_IF_ERROR(co_await CopyKeys(connection, statistics));
   }
   while (true) {
@@ -50,7 +52,6 @@ Task<Status> ShardScanner::CopyAndWatch(Endpoint primary) {
 
 Task<Status> ShardScanner::CopyKeys(RedisConnection& connection,
                                     const WriteStatistics& statistics) {
-  writer().ResetProgress();
   progress().phase = ImportPhase::kLoading;
   progress().write_digest = statistics.ComputeDigest();
   CO_ASSIGN_OR_RETURN(progress().total_key_count, co_await FetchKeyCount(connection));

@@ -64,6 +64,7 @@ Task<Status> CheckPrimaryFeatures(const RedisCluster& source, Endpoint primary,
                         "the database to import, such as /0, to leave out the others",
                         primary.ToString(), key_count, database);
   }
+  CO_RETURN_IF_ERROR(co_await CheckHasNoFunctions(connection));
   // A geospatial index is a sorted set, so only the commands that the source has run reveal one.
   CO_ASSIGN_OR_RETURN(const CallCounts call_counts, co_await FetchCallCounts(connection));
   for (const auto& [name, count] : call_counts) {
@@ -94,8 +95,7 @@ bool ReplicationInfo::CanContinue(std::string_view id, uint64_t resume_offset,
 }
 
 Task<Result<ReplicationInfo>> FetchReplicationInfo(RedisConnection& connection) {
-  CO_ASSIGN_OR_RETURN(const ReplyView reply,
-                      co_await CallSource(connection, {"INFO", "replication"}));
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await CallSource(connection, {"INFO"}));
   const auto get_field = [&](std::string_view name) {
     return FindInfoField(reply.text(), name).value_or("");
   };
@@ -104,6 +104,9 @@ Task<Result<ReplicationInfo>> FetchReplicationInfo(RedisConnection& connection) 
                        .offset = ParseLeadingNumber(get_field("master_repl_offset")),
                        .previous_id = std::string(get_field("master_replid2")),
                        .previous_end_offset = ParseLeadingNumber(get_field("second_repl_offset"))};
+  info.version = {.redis = ParseLeadingNumber(get_field("redis_version")),
+                  .valkey = ParseLeadingNumber(get_field("valkey_version"))};
+  info.is_shutting_down = !get_field("shutdown_in_milliseconds").empty();
   if (get_field("repl_backlog_active") == "1") {
     info.backlog_offset = ParseLeadingNumber(get_field("repl_backlog_first_byte_offset"));
   }
@@ -170,6 +173,17 @@ Task<Status> CheckNoWrites(RedisConnection& connection, const WriteStatistics& e
   if (names.empty()) co_return {};
   co_return MakeError(ErrorCode::kConflict, "{} has run write commands ({})", address,
                       fmt::join(names, ", "));
+}
+
+Task<Status> CheckHasNoFunctions(RedisConnection& connection) {
+  CO_ASSIGN_OR_RETURN(const ReplyView reply, co_await CallSource(connection, {"INFO", "memory"}));
+  const uint64_t library_count =
+      ParseLeadingNumber(FindInfoField(reply.text(), "number_of_libraries").value_or(""));
+  if (library_count == 0) co_return {};
+  co_return MakeError(ErrorCode::kLimitExceeded,
+                      "{} has {} function libraries, and pinkv lacks FCALL. Delete them with "
+                      "FUNCTION FLUSH",
+                      connection.endpoint().ToString(), library_count);
 }
 
 Task<Status> CheckSourceFeatures(const RedisCluster& source, const RedisTopology& topology,

@@ -15,6 +15,12 @@ inline constexpr Duration kSourceFailoverTimeout = 30s;
 // Fails with kUnavailable unless every slot has an owner.
 Status CheckSlotCoverage(const RedisTopology& topology);
 
+struct SourceVersion {
+  // The major numbers. Valkey reports 7 as its Redis version, and Redis 0 as its Valkey version.
+  uint64_t redis = 0;
+  uint64_t valkey = 0;
+};
+
 struct ReplicationInfo {
   // Whether PSYNC can continue after `resume_offset`, in a history that equals the history `id` up
   // to `required_offset`.
@@ -26,6 +32,8 @@ struct ReplicationInfo {
   std::string previous_id;
   uint64_t previous_end_offset = 0;        // The histories differ from this byte on.
   std::optional<uint64_t> backlog_offset;  // Of the backlog's first byte.
+  SourceVersion version{};
+  bool is_shutting_down = false;  // It waits for its replicas.
 };
 
 Task<Result<ReplicationInfo>> FetchReplicationInfo(RedisConnection& connection);
@@ -51,8 +59,12 @@ Task<Result<WriteStatistics>> FetchWriteStatistics(RedisConnection& connection);
 // Fails with kConflict, and names the commands, unless the statistics are still `earlier`.
 Task<Status> CheckNoWrites(RedisConnection& connection, const WriteStatistics& earlier);
 
-// CheckSlotCoverage. Also fails with kLimitExceeded if the source has other databases that the URL
-// does not leave out, or, unless `allows_unusable_types`, has used geospatial indexes.
+// Fails with kLimitExceeded if the server has function libraries.
+Task<Status> CheckHasNoFunctions(RedisConnection& connection);
+
+// CheckSlotCoverage. Also fails with kLimitExceeded if the source has function libraries or other
+// databases that the URL does not leave out, or, unless `allows_unusable_types`, has used
+// geospatial indexes.
 Task<Status> CheckSourceFeatures(const RedisCluster& source, const RedisTopology& topology,
                                  bool allows_unusable_types);
 

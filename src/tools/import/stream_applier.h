@@ -21,6 +21,7 @@ class StreamApplier {
   // The stream continues at the applied offset of `writer`. Both outlive the applier.
   StreamApplier(ShardWriter& writer, const SourceScope& scope);
 
+  void set_dialect(SourceDialect dialect) { translator_.set_dialect(dialect); }
   // The caller appends the stream's next bytes.
   std::string& input() { return input_; }
   // Applies and removes the complete commands. It keeps a MULTI block until its end has arrived,

@@ -12,11 +12,12 @@ using testing::HasSubstr;
 class CommandTranslatorTest : public testing::Test {
  protected:
   // Returns the commands, separated by "; ", or the error. The time is 5000.
-  std::string TranslateText(const std::string& text) {
+  std::string TranslateText(const std::string& text) { return TranslateText(translator_, text); }
+  static std::string TranslateText(CommandTranslator& translator, const std::string& text) {
     const std::vector<std::string> words = absl::StrSplit(text, ' ');
     const std::vector<std::string_view> arguments(words.begin(), words.end());
     std::vector<std::string> commands;
-    const auto effect = translator_.TranslateCommand(
+    const auto effect = translator.TranslateCommand(
         arguments, [] { return 5000; },
         [&](SlotId slot, Arguments part) {
           EXPECT_EQ(slot, ComputeSlot(part[1]));
@@ -45,6 +46,23 @@ TEST_F(CommandTranslatorTest, OptionsThatOnlyThePrimaryEvaluatesAreRemoved) {
   EXPECT_EQ(TranslateText("XADD k NOMKSTREAM MAXLEN = 5 LIMIT 9 1-1 limit 2"),
             "XADD k NOMKSTREAM MAXLEN = 5 1-1 limit 2");
   EXPECT_EQ(TranslateText("XADD k 1-1 limit 2"), "XADD k 1-1 limit 2");
+}
+
+TEST_F(CommandTranslatorTest, OnlyWritesAcrossTheImportedDatabaseAreRefused) {
+  EXPECT_EQ(TranslateText("COPY {t}a {t}b DB 0"), "COPY {t}a {t}b REPLACE");
+
+  const SourceScope scope(SlotSet::All(), 3);
+  CommandTranslator translator(scope, 3);
+  EXPECT_EQ(TranslateText(translator, "COPY {t}a {t}b REPLACE DB 3"), "COPY {t}a {t}b REPLACE");
+  EXPECT_EQ(TranslateText(translator, "COPY a b DB 0"), "");
+  EXPECT_THAT(TranslateText(translator, "MOVE a 0"), HasSubstr("only one database"));
+  for (const char* text :
+       {"SELECT 1", "COPY a b DB 1", "COPY a b DB 2", "MOVE a 2", "SWAPDB 0 1"}) {
+    EXPECT_EQ(TranslateText(translator, text), "") << text;
+  }
+  for (const char* text : {"COPY a a DB 3", "MOVE a 3", "SWAPDB 3 1", "SWAPDB 1 3"}) {
+    EXPECT_THAT(TranslateText(translator, text), HasSubstr("only one database")) << text;
+  }
 }
 
 TEST_F(CommandTranslatorTest, IndependentKeysAreSeparated) {
