@@ -56,6 +56,8 @@ no `data_loss` if it returns with a longer log: after a power loss a replica oft
 
 ## Orderly stops
 
+This is the design of version 0.5. [Bug 399](bug-399-late-stop-record.md) replaced its stop ids and claims by incarnations.
+
 A stopping node closes its copies, writes a random id to its disk, and then swaps that id into its record in etcd. The next registration removes it by compare-and-swap,
 before any copy opens. A disk with the id that etcd had is therefore current. One swap covers all copies of a node.
 

@@ -24,6 +24,9 @@ The last row left a gap: a node whose volume was not mounted started empty at it
 counted as a lost disk. [Bug 397](bug-397-empty-mount-point-counts-as-lost-disk.md) closed it without
 an operator for the ordinary repair.
 
+That row's premise also fails for a host name that has moved: see
+[bug 394](bug-394-resumed-process-keeps-its-vote.md).
+
 ## The declaration
 
 `drain-node --disk-lost` writes `NodeRecord::lost_copies`: the ids of all members on that node, from a

@@ -2,6 +2,7 @@
 
 Found by a model that checked the [histories of outages](review-of-outage-histories.md), by reading
 the claims of [bug 138](bug-138-two-restarted-copies.md#orderly-stops). Fixed before a release.
+[Bug 399](bug-399-late-stop-record.md) later replaced the claims, and closed what remains below.
 
 **How it showed.** On real processes, 59 acknowledged increments were lost and issued again. Only
 the disk of A went back, and A did not reach etcd from step 2 to step 4.

@@ -84,9 +84,18 @@ class Election {
                                                   request, kPeerTimeout);
   }
 
+  Task<Result<PollReply>> RequestPreVote(Member member, PollRequest request) {
+    CO_ASSIGN_OR_RETURN(PollReply reply, co_await CallMember<PollReply>(member, request));
+    if (reply.promise) {
+      CO_RETURN_IF_ERROR(
+          metadata_.incarnations().AcceptMessage(member.copy, reply.promise->incarnations));
+    }
+    co_return reply;
+  }
+
   Task<> Perform(Machine::SendPoll action) {
     machine_.HandlePollResult(action.member.copy,
-                              co_await CallMember<PollReply>(action.member, action.request));
+                              co_await RequestPreVote(action.member, action.request));
     if (const auto is_shared = machine_.IsSuspicionShared()) {
       role_manager_.set_suspicion_shared(*is_shared);
     }
@@ -111,7 +120,9 @@ class Election {
 
   Task<Result<SealReply>> SealMember(Member member, SealRequest request) {
     if (member.copy == context_.self.copy) co_return co_await role_manager_.Seal(request);
-    co_return co_await CallMember<SealReply>(member, request);
+    CO_ASSIGN_OR_RETURN(SealReply reply, co_await CallMember<SealReply>(member, request));
+    CO_RETURN_IF_ERROR(metadata_.incarnations().AcceptMessage(member.copy, reply.incarnations));
+    co_return reply;
   }
 
   Task<> Perform(Machine::SendSeal action) {
@@ -314,6 +325,7 @@ Task<Result<ElectionKind>> SelectTakeoverKind(RoleManager& role_manager, Duratio
 
 Task<Status> RunElection(RoleManager& role_manager, ElectionKind kind) {
   CopyContext& context = role_manager.context();
+  CO_RETURN_IF_ERROR(role_manager.metadata().incarnations().CheckNotReplaced());
   CO_ASSIGN_OR_RETURN(PromiseReply promise, role_manager.DescribePromise());
   if (const Primary* primary = role_manager.primary()) {
     promise.promise = std::max(promise.promise, primary->latest_member_promise());

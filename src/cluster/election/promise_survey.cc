@@ -12,17 +12,20 @@ namespace pinkv {
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 2 * kHeartbeatInterval;
 
-namespace {
-
-// A copy that starts without etcd needs the reply of every member that could vouch for its disk.
-Task<Result<PromiseReply>> RequestPromise(CopyContext& context, Member member) {
-  CO_RETURN_IF_ERROR(co_await context.claim_last_stop(member.node));
-  co_return co_await context.peers.Call<PromiseReply>(
-      member.GetPeerAddress(), PeerService::kMembership, MembershipRequest(PromiseRequest{}),
-      kPeerTimeout);
+Task<Result<PromiseReply>> RequestPromise(RoleManager& role_manager, Member member,
+                                          AnnouncementKind kind) {
+  CopyContext& context = role_manager.context();
+  IncarnationTable& table = role_manager.metadata().incarnations();
+  PromiseRequest request;
+  if (auto incarnations = table.Describe()) {
+    request.announcement = {context.self.copy, kind, std::move(*incarnations)};
+  }
+  CO_ASSIGN_OR_RETURN(PromiseReply reply, co_await context.peers.Call<PromiseReply>(
+                                              member.GetPeerAddress(), PeerService::kMembership,
+                                              MembershipRequest(std::move(request)), kPeerTimeout));
+  CO_RETURN_IF_ERROR(table.AcceptMessage(member.copy, reply.incarnations));
+  co_return reply;
 }
-
-}  // namespace
 
 PromiseSurvey::PromiseSurvey(RoleManager& role_manager)
     : role_manager_(role_manager),
@@ -33,6 +36,8 @@ PromiseSurvey::PromiseSurvey(RoleManager& role_manager)
 
 Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
   const ShardRecord& record = role_manager_.metadata().record();
+  is_registered_ = is_record_confirmed;
+  DiscardOutdatedReplies();
   ASSIGN_OR_RETURN(replies_[context_.self.copy], role_manager_.DescribePromise());
   Epoch promise = is_record_confirmed ? record.reserved_epoch : record.epoch;
   std::vector<Member> members = record.members;
@@ -42,9 +47,8 @@ Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
     members.insert(members.end(), reply.membership->members.begin(),
                    reply.membership->members.end());
   }
-  if (const auto known = std::max(context_.inherited_promise, context_.promise_at_stop)) {
-    return std::max(promise, *known);
-  }
+  if (context_.inherited_state) return std::max(promise, context_.inherited_state->promise);
+  if (context_.promise_at_stop) return std::max(promise, *context_.promise_at_stop);
   for (const Member& member : members) {
     if (HasLoggedMembership(record) && member.node != context_.self.node &&
         asked_copies_.insert(member.copy).second) {
@@ -52,6 +56,10 @@ Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
     }
   }
   Status status = CheckPromiseIsRestored(record, is_record_confirmed, context_.self, replies_);
+  if (status && is_registered_ && NeedsAnotherRound()) {
+    DiscardReplies();
+    return Advance(is_record_confirmed);
+  }
   if (status) {
     // A superseded voter is not awaited. It may have won with this copy's vote, and may return.
     const bool may_lack_promise =
@@ -66,6 +74,44 @@ Result<Epoch> PromiseSurvey::Advance(bool is_record_confirmed) {
     status.error().message += fmt::format("; the request to {} failed: {}", node, error);
   }
   return std::unexpected(std::move(status).error());
+}
+
+void PromiseSurvey::DiscardOutdatedReplies() {
+  const IncarnationTable& table = role_manager_.metadata().incarnations();
+  if (std::exchange(announced_incarnation_, table.own()) != table.own()) {
+    replied_incarnations_.clear();
+    DiscardReplies();
+  }
+  replies_.erase(context_.self.copy);
+  std::erase_if(replies_, [&](const auto& entry) {
+    const auto& [copy, reply] = entry;
+    const bool is_outdated = table.IsOutdated(copy, FindIncarnation(reply.incarnations, copy));
+    if (is_outdated) asked_copies_.erase(copy);
+    return is_outdated;
+  });
+}
+
+void PromiseSurvey::DiscardReplies() {
+  scope_.CancelAll();
+  replies_.clear();
+  asked_copies_ = {context_.self.copy};
+}
+
+// A member that restarts without etcd learns a registered incarnation only from the others, so all
+// must have it in memory at one time. Two rounds with equal incarnations show that. So does one
+// round in which no member has stored such a restart.
+bool PromiseSurvey::NeedsAnotherRound() {
+  bool is_repeated = true;
+  bool has_unregistered_members = false;
+  for (const auto& [copy, reply] : replies_) {
+    if (copy == context_.self.copy) continue;
+    const Incarnation incarnation = FindIncarnation(reply.incarnations, copy);
+    is_repeated &=
+        replied_incarnations_.contains(copy) && replied_incarnations_.at(copy) == incarnation;
+    replied_incarnations_[copy] = incarnation;
+    has_unregistered_members |= reply.has_unregistered_members.has_value();
+  }
+  return has_unregistered_members && !is_repeated;
 }
 
 Task<Status> PromiseSurvey::ReportRollback() {
@@ -83,7 +129,9 @@ Task<> PromiseSurvey::AskMember(Member member) {
       member = *listed;
     }
     const MonotonicTime next_attempt = context_.runtime.Now() + delay;
-    Result<PromiseReply> reply = co_await RequestPromise(context_, member);
+    Result<PromiseReply> reply = co_await RequestPromise(
+        role_manager_, member,
+        is_registered_ ? AnnouncementKind::kRegistered : AnnouncementKind::kUnregistered);
     if (reply) {
       replies_.emplace(member.copy, std::move(*reply));
       request_errors_.erase(member.node);

@@ -5,6 +5,7 @@
 #include "cluster/election/election.h"
 #include "cluster/election/primary_load_graph.h"
 #include "cluster/election/promise_survey.h"
+#include "cluster/election/stop_proof.h"
 #include "cluster/membership/heartbeat_schedule.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/recovery_fence.h"
@@ -20,6 +21,8 @@ namespace {
 
 // How long a new shard waits for its first node and for all of its copies.
 constexpr Duration kBootstrapTimeout = 5s;
+// How long a starting copy waits for etcd, before it asks the members to store its incarnation.
+constexpr Duration kRegistrationTimeout = 1s;
 // How long a primary tolerates another copy's reservation that does not seal it.
 constexpr Duration kReservationTimeout = 1s;
 // An outdated copy redirects for this long, so that clients refresh their slot maps.
@@ -65,6 +68,7 @@ Task<> MarkAsOutdated(RoleManager& role_manager, std::optional<MonotonicTime>& o
 Task<Result<std::unique_ptr<Replicator>>> Replicator::Open(CopyContext& context) {
   auto role_manager = std::make_unique<RoleManager>(context);
   CO_RETURN_IF_ERROR(co_await role_manager->stored_vote().Load());
+  CO_RETURN_IF_ERROR(co_await role_manager->stored_incarnations().Load());
   co_return std::unique_ptr<Replicator>(new Replicator(std::move(role_manager)));
 }
 
@@ -72,6 +76,7 @@ Replicator::Replicator(std::unique_ptr<RoleManager> role_manager)
     : context_(role_manager->context()),
       role_manager_(std::move(role_manager)),
       registration_status_(MakeError(ErrorCode::kUnavailable, "waiting for etcd")),
+      registration_deadline_(context_.runtime.Now() + kRegistrationTimeout),
       scope_(context_.runtime) {
   scope_.Spawn(WatchClusterView());
   scope_.Spawn(MaintainRegistration());
@@ -96,6 +101,19 @@ ServingRole Replicator::role() const {
 }
 
 Epoch Replicator::epoch() const { return role_manager_->promised_epoch(); }
+
+std::optional<ClosedCopyState> Replicator::DescribeClosedCopy() const {
+  if (!has_restored_promise()) return std::nullopt;
+  return ClosedCopyState{epoch(), role_manager_->metadata().incarnations()};
+}
+
+std::optional<StoppedCopy> Replicator::DescribeOrderlyStop() const {
+  return DescribeStoppedCopy(*role_manager_);
+}
+
+Status Replicator::CheckNotReplaced() const {
+  return role_manager_->metadata().incarnations().CheckNotReplaced();
+}
 
 bool Replicator::is_electing() const { return role_manager_->is_electing(); }
 
@@ -266,23 +284,40 @@ Task<> Replicator::WatchClusterView() {
 
 Task<> Replicator::MaintainRegistration() {
   ShardMetadata& metadata = role_manager_->metadata();
+  std::optional<ShardRecord> replaced_record;
   while (true) {
-    const Result<Registration> registration = co_await RegisterCopy(context_, metadata);
+    const Result<Registration> registration =
+        co_await RegisterCopy(context_, metadata, replaced_record);
     if (!registration) {
       last_error_ = fmt::format("cannot register in etcd: {}", registration.error());
       if (!registration_status_) registration_status_.error().message = last_error_;
       const bool is_conflict = registration.error().code == ErrorCode::kConflict;
+      if (!CheckNotReplaced()) co_return;
+      if (!is_conflict) registration_deadline_ = {};
       co_await context_.runtime.Sleep(AddJitter(context_.runtime, is_conflict ? 5ms : 200ms));
       continue;
     }
     if (*registration == Registration::kRemoved) break;
-    registration_status_ = {};
-    role_changed().NotifyAll();
+    RecordRegistration(std::exchange(replaced_record, std::nullopt));
     do {
       co_await role_changed().WaitFor(1s);
-    } while (IsRegistered(context_, metadata.record()));
+    } while (IsRegistered(context_, metadata.record()) && IsIncarnationRegistered(metadata) &&
+             registered_incarnation_ == metadata.incarnations().own());
   }
   is_removed_ = true;
+  role_changed().NotifyAll();
+}
+
+void Replicator::RecordRegistration(const std::optional<ShardRecord>& replaced_record) {
+  const ShardMetadata& metadata = role_manager_->metadata();
+  const Incarnation& own = metadata.incarnations().own();
+  // The copy may have passed another process's incarnation during the swap.
+  registered_incarnation_ = IsIncarnationRegistered(metadata) ? own : Incarnation{};
+  if (std::optional<StoppedCopy>& stop = context_.unproven_stop; stop && !registration_status_) {
+    stop = replaced_record ? ApplyRegistration(*stop, *replaced_record, own) : std::nullopt;
+    if (stop) scope_.Spawn(ProveOrderlyStop(*role_manager_));
+  }
+  registration_status_ = {};
   role_changed().NotifyAll();
 }
 
@@ -294,18 +329,28 @@ Task<> Replicator::RestorePromise() {
   MonotonicTime next_report_time = context_.runtime.Now() + kPeerTimeout;
   std::string logged_error;
   while (!is_removed_) {
-    const bool is_confirmed = registration_status_.has_value();
+    ShardMetadata& metadata = role_manager_->metadata();
+    const Incarnation& own = metadata.incarnations().own();
+    const bool may_survey = registration_status_ || !metadata.UsesIncarnations() ||
+                            context_.runtime.Now() >= registration_deadline_;
+    if (may_survey) metadata.UpdateOwnIncarnation(/*has_read_etcd=*/false);
+    const bool is_confirmed = registration_status_ && registered_incarnation_ == own;
     Result<Epoch> promise = MakeError(ErrorCode::kUnavailable, "it is no member yet");
-    if (is_confirmed || IsRegistered(context_, role_manager_->metadata().record())) {
+    if (is_confirmed || (may_survey && IsRegistered(context_, metadata.record()))) {
       promise = survey.Advance(is_confirmed);
     }
     if (promise) {
       if (!is_confirmed) context_.runtime.ReachProbe("replication.started_unconfirmed");
       co_return StartParticipating(*promise);
     }
-    last_error_ = is_confirmed ? promise.error().message
-                               : fmt::format("{}; without etcd, {}", registration_status_.error(),
-                                             promise.error());
+    if (!may_survey) {
+      last_error_ = registration_status_.error().message;
+    } else if (registration_status_) {
+      last_error_ = promise.error().message;
+    } else {
+      last_error_ =
+          fmt::format("{}; without etcd, {}", registration_status_.error(), promise.error());
+    }
     if (context_.runtime.Now() >= next_report_time) {
       if (std::exchange(logged_error, last_error_) != last_error_) {
         LogInfo("{}: does not vote yet: {}", context_.GetName(), last_error_);
@@ -320,6 +365,7 @@ Task<> Replicator::RestorePromise() {
 
 // `promise` covers every one that the copy made before its restart. Only now may it vote or follow.
 void Replicator::StartParticipating(Epoch promise) {
+  role_manager_->metadata().incarnations().Finalize();
   role_manager_->RaisePromise(promise);
   start_time_ = primary_known_time_ = context_.runtime.Now();
   last_error_ = "waiting for a primary";
@@ -338,6 +384,10 @@ Task<> Replicator::DetectFailures() {
     co_await role_changed().Wait(GetNextCheckTime());
     // Heartbeats that arrived during a pause of this process are read first.
     co_await context_.runtime.WaitForEndOfTurn();
+    if (!CheckNotReplaced()) {
+      role_manager_->StepDown();
+      co_return role_changed().NotifyAll();
+    }
     if (!role_manager_->is_outdated() || !role_manager_->is_refusing_log()) {
       outdated_scope.CancelAll();
       outdated_time_.reset();
@@ -469,10 +519,16 @@ Task<> Replicator::AcceptLogStream(std::unique_ptr<PeerConnection> connection) {
   auto open =
       co_await WithTimeout(context_.runtime, kPeerTimeout, connection->Receive<StreamOpen>());
   if (!open) co_return;
+  IncarnationTable& table = role_manager_->metadata().incarnations();
+  if (!table.AcceptMessage(open->primary.copy, open->incarnations) && table.CheckNotReplaced()) {
+    co_await connection->Reply<StreamAccept>(StreamAccept{.incarnations = table.Describe()});
+    co_return;
+  }
   // An epoch from before the upgrade has no election id, but unreserved candidates oppose it too.
   if ((open->election_id || HasLoggedMembership(role_manager_->metadata().record())) &&
       open->epoch < epoch()) {
-    co_await connection->Reply<StreamAccept>(StreamAccept{.later_promise = epoch()});
+    co_await connection->Reply<StreamAccept>(
+        StreamAccept{.later_promise = epoch(), .incarnations = table.Describe()});
   } else if (const Status status = role_manager_->Follow(std::move(*open), connection); !status) {
     co_await connection->Reply<StreamAccept>(std::unexpected(status.error()));
   }
@@ -482,8 +538,8 @@ Task<> Replicator::AnswerMembershipRequest(std::unique_ptr<PeerConnection> conne
   const auto request = co_await WithTimeout(context_.runtime, kPeerTimeout,
                                             connection->Receive<MembershipRequest>());
   if (!request) co_return;
-  if (std::holds_alternative<PromiseRequest>(*request)) {
-    co_await connection->Reply(role_manager_->DescribePromise());
+  if (const auto* survey = std::get_if<PromiseRequest>(&*request)) {
+    co_await connection->Reply(co_await role_manager_->AnswerPromiseRequest(*survey));
     co_return;
   }
   // After a common restart, the members restore their promises at almost the same time.

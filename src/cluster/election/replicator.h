@@ -54,6 +54,12 @@ class Replicator {
   Epoch epoch() const;
   // Once that is true, epoch() is at least every promise that the copy has ever made.
   bool has_restored_promise() const { return full_sync_ != nullptr; }
+  // For the next copy of the shard in this process. Nullopt until has_restored_promise().
+  std::optional<ClosedCopyState> DescribeClosedCopy() const;
+  // See stop_proof.h.
+  std::optional<StoppedCopy> DescribeOrderlyStop() const;
+  // Fails once another process is known to have opened this copy. role_changed() is notified.
+  Status CheckNotReplaced() const;
   // Another copy that is known to serve as primary now; null during a failover or a handover.
   const Member* FindPrimary() const;
   // FindPrimary(), or after kReadIndexTimeout without one, the other copy that etcd names as
@@ -107,6 +113,7 @@ class Replicator {
   explicit Replicator(std::unique_ptr<RoleManager> role_manager);
 
   Task<> MaintainRegistration();
+  void RecordRegistration(const std::optional<ShardRecord>& replaced_record);
   Task<> RestorePromise();
   void StartParticipating(Epoch promise);
   Task<> WatchClusterView();
@@ -141,7 +148,10 @@ class Replicator {
   bool redirects_to_recorded_primary_ = false;
   int refused_takeover_count_ = 0;  // Since the last accepted one.
   std::string last_error_;
-  Status registration_status_;  // Of the last attempt, until one has succeeded.
+  Status registration_status_;          // Of the last attempt, until one has succeeded.
+  Incarnation registered_incarnation_;  // At the last success.
+  // From then on the copy announces an incarnation that etcd does not have.
+  MonotonicTime registration_deadline_;
   bool is_removed_ = false;
   TaskScope scope_;
 };

@@ -13,6 +13,7 @@ RoleManager::RoleManager(CopyContext& context)
       metadata_(context),
       barriers_(context.runtime, context.store),
       stored_vote_(context),
+      stored_incarnations_(context, metadata_.incarnations()),
       role_changed_(context.runtime),
       primary_scope_(context.runtime),
       election_scope_(context.runtime) {}
@@ -45,6 +46,7 @@ void RoleManager::SampleLogProgress() {
 
 Status RoleManager::CheckEpoch(Epoch epoch) const {
   if (const auto& failure = context_.store.failure()) return std::unexpected(*failure);
+  RETURN_IF_ERROR(metadata_.incarnations().CheckNotReplaced());
   if (epoch >= promised_epoch_) return {};
   return MakeError(ErrorCode::kConflict, "epoch {} is below the promised epoch {} of {}", epoch,
                    promised_epoch_, context_.self.node);
@@ -110,16 +112,40 @@ Task<Result<SealReply>> RoleManager::Seal(SealRequest request) {
   CO_RETURN_IF_ERROR(CheckEpoch(epoch));
   CO_ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
   co_return SealReply{is_trusted(), context_.store.log().end(), context_.store.log().history(),
-                      std::move(membership)};
+                      std::move(membership), metadata_.incarnations().Describe()};
 }
 
 // A candidate for a handover seals itself only after the primary.
 Result<PromiseReply> RoleManager::DescribePromise() const {
   ASSIGN_OR_RETURN(auto membership, FindLoggedMembership(context_.store));
-  return PromiseReply{
+  PromiseReply reply{
       std::max({promised_epoch_, candidacy_.epoch, stored_vote_.epoch(),
                 context_.store.log().end().epoch, GetFenceEpoch(metadata_.record())}),
-      std::move(membership)};
+      std::move(membership), metadata_.incarnations().Describe()};
+  if (stored_incarnations_.MayHaveUnregistered()) reply.has_unregistered_members = true;
+  return reply;
+}
+
+Task<Result<PromiseReply>> RoleManager::AnswerPromiseRequest(PromiseRequest request) {
+  if (!request.announcement) co_return DescribePromise();
+  const auto& [copy, kind, incarnations] = *request.announcement;
+  metadata_.incarnations().Merge(incarnations);
+  const Incarnation incarnation = FindIncarnation(incarnations, copy);
+  // The reply makes an outdated caller choose a later incarnation, or exit.
+  if (kind == AnnouncementKind::kRegistered ||
+      metadata_.incarnations().IsOutdated(copy, incarnation)) {
+    co_return DescribePromise();
+  }
+  if (kind == AnnouncementKind::kUnregistered) {
+    stored_incarnations_.AddUnregistered(copy, incarnation);
+  }
+  CO_RETURN_IF_ERROR(co_await stored_incarnations_.StoreTable());
+  CO_ASSIGN_OR_RETURN(PromiseReply reply, DescribePromise());
+  if (kind == AnnouncementKind::kAfterOrderlyStop) {
+    CO_ASSIGN_OR_RETURN(reply.unregistered_incarnations,
+                        stored_incarnations_.ListUnregistered(copy));
+  }
+  co_return reply;
 }
 
 Status RoleManager::Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection) {

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "cluster/election/membership_manager.h"
+#include "cluster/election/stored_incarnations.h"
 #include "cluster/election/stored_vote.h"
 #include "cluster/replication/primary.h"
 #include "cluster/replication/replica.h"
@@ -26,6 +27,7 @@ class RoleManager {
   const ShardMetadata& metadata() const { return metadata_; }
   ReplyBarriers& barriers() { return barriers_; }
   StoredVote& stored_vote() { return stored_vote_; }
+  StoredIncarnations& stored_incarnations() { return stored_incarnations_; }
   Notifier& role_changed() { return role_changed_; }
   const Epoch& promised_epoch() const { return promised_epoch_; }
   // False from a restart until the copy holds everything that it may have acknowledged before.
@@ -50,6 +52,8 @@ class RoleManager {
   // with kConflict if the promise is higher, or if the copy has voted for a rival in that epoch.
   Task<Result<SealReply>> Seal(SealRequest request);
   Result<PromiseReply> DescribePromise() const;
+  // Ignores the caller's earlier incarnations from now on, and then describes the promise.
+  Task<Result<PromiseReply>> AnswerPromiseRequest(PromiseRequest request);
   // Replaces the current role by a replica. Fails with kConflict if the promise is higher, or if
   // the log has that epoch from another election.
   Status Follow(StreamOpen open, std::unique_ptr<PeerConnection>& connection);
@@ -92,6 +96,7 @@ class RoleManager {
   ShardMetadata metadata_;
   ReplyBarriers barriers_;
   StoredVote stored_vote_;
+  StoredIncarnations stored_incarnations_;
   Notifier role_changed_;
   Epoch promised_epoch_;
   std::optional<uint64_t> promised_election_id_;  // Unset for a promise that it has only adopted.

@@ -6,12 +6,20 @@
 #include <set>
 #include <string>
 
+#include "cluster/membership/incarnation_table.h"
+#include "cluster/membership/stopped_copy.h"
 #include "cluster/metadata/cluster_view.h"
 #include "cluster/rpc/peer_network.h"
 #include "cluster/transfer/transfer_service.h"
 #include "storage/store/store.h"
 
 namespace pinkv {
+
+// What a copy that had restored its promise leaves to the next one in the same process.
+struct ClosedCopyState {
+  Epoch promise;
+  IncarnationTable incarnations;
+};
 
 struct CopyContext {
   Runtime& runtime;
@@ -25,13 +33,12 @@ struct CopyContext {
   std::string directory;  // Holds the copy's state files.
   // Whether most nodes answer, and know of no recovery that ends that epoch of the shard.
   std::function<Task<bool>(ShardRecord, Epoch)> ask_most_nodes;
-  // Succeeds once etcd or the named node knows that this process runs. See stop_record.h.
-  std::function<Task<Status>(std::string)> claim_last_stop;
   // The members, perhaps including this one, whose clocks other machines contradict.
   std::set<CopyId> wrong_clocks;
-  uint64_t sync_group_bytes = 0;  // See NodeOptions.
-  // The last promise of the node's previous copy of the shard, if this process has closed that.
-  std::optional<Epoch> inherited_promise{};
+  uint64_t sync_group_bytes = 0;                     // See NodeOptions.
+  std::optional<ClosedCopyState> inherited_state{};  // Of the node's previous copy of the shard.
+  // The orderly stop that the disk records, until the proof that it is current succeeds or fails.
+  std::optional<StoppedCopy> unproven_stop{};
   // Set once the disk is proven to be that of an orderly stop of a trusted copy, with this promise.
   std::optional<Epoch> promise_at_stop{};
 

@@ -1,4 +1,7 @@
 // Messages of the replication services. See docs/formats/peer-protocol.md.
+//
+// Each field named `incarnations` is the sender's IncarnationTable::Describe, and requires format
+// level 6.
 #pragma once
 
 #include <optional>
@@ -18,6 +21,7 @@ struct StreamOpen {
   Epoch epoch;
   Member primary;
   std::optional<uint64_t> election_id{};  // If the epoch record has one.
+  std::optional<IncarnationMap> incarnations{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };
@@ -27,6 +31,8 @@ struct StreamAccept {
   std::optional<bool> accepts_relay{};  // True or unset. Requires format level 5.
   // Refuses a stream that has an `election_id`, because the replica has promised this later epoch.
   std::optional<Epoch> later_promise{};
+  // It refuses the stream if it has a later incarnation of the primary.
+  std::optional<IncarnationMap> incarnations{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<1>(output, *this); }
 };
@@ -123,6 +129,7 @@ struct SealReply {
   LogPosition end;
   EpochHistory history;
   std::optional<LoggedMembership> membership{};  // The newest in the log, committed or not.
+  std::optional<IncarnationMap> incarnations{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<3>(output, *this); }
 };
@@ -159,9 +166,26 @@ struct SlotSizeReply {
   uint64_t lease_limit_bytes = 0;
 };
 
+enum class AnnouncementKind : uint8_t {
+  kRegistered,  // etcd has the incarnation. For the other kinds, the receiver stores it first.
+  kUnregistered,
+  kAfterOrderlyStop,  // See stopped_copy.h.
+};
+
+// Tells a member that `copy` has started. Requires format level 6.
+struct IncarnationAnnouncement {
+  CopyId copy;
+  AnnouncementKind kind{};
+  IncarnationMap incarnations;
+};
+
 // Answered by a PromiseReply, also by a copy that has not restored its own promise yet. Requires
 // format level 5.
-struct PromiseRequest {};
+struct PromiseRequest {
+  std::optional<IncarnationAnnouncement> announcement{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<0>(output, *this); }
+};
 
 using MembershipRequest = std::variant<PollRequest, SealRequest, FetchLogRequest, TakeOverRequest,
                                        RelayLogRequest, SlotSizeRequest, PromiseRequest>;

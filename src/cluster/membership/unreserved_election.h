@@ -11,7 +11,9 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
+#include "base/trimmed_encoding.h"
 #include "cluster/membership/logged_membership.h"
 
 namespace pinkv {
@@ -20,6 +22,14 @@ namespace pinkv {
 struct PromiseReply {
   Epoch promise;  // The highest epoch that it has promised, stood for, stored or logged.
   std::optional<LoggedMembership> membership;  // The newest in its log.
+  // The other fields require format level 6.
+  std::optional<IncarnationMap> incarnations{};  // IncarnationTable::Describe.
+  // True or unset. The copy may have stored a member's start without etcd.
+  std::optional<bool> has_unregistered_members{};
+  // For AnnouncementKind::kAfterOrderlyStop: StoredIncarnations::ListUnregistered of the caller.
+  std::optional<std::vector<Incarnation>> unregistered_incarnations{};
+
+  void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };
 
 // Fails if `membership` shows that etcd may have other voters than `record`, now or later.

@@ -81,7 +81,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies, host_id,
                                                 boot_id, stop_id, max_copy_count, is_memory_low,
-                                                is_cpu_starved, stolen_cpu_percent)
+                                                is_cpu_starved, stolen_cpu_percent, start_id)
 
 // An array, because every listing of the prefix includes all reservations.
 void to_json(Json& output, const PortReservation& reservation) {
@@ -95,6 +95,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortRecord, name, reservations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, copy, node, host, client_port, peer_port, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reservation, epoch, election_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Incarnation, number, id)
 
 // The other fields are absent in the records of older versions.
 #define PINKV_REQUIRED_SHARD_FIELDS \
@@ -102,7 +103,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, copy, predecessor)
 // Each of these is omitted while it has its default value.
 #define PINKV_OPTIONAL_SHARD_FIELDS                                                         \
   rebuilt_epoch, missing_copy_count, change_count, witness, reservations, is_quorum_waived, \
-      successions, node_count, abandoned_copies
+      successions, node_count, abandoned_copies, incarnations
 #define PINKV_JSON_TO_UNLESS_DEFAULT(field) \
   if (nlohmann_json_t.field != nlohmann_json_default_obj.field) NLOHMANN_JSON_TO(field)
 void to_json(Json& nlohmann_json_j, const ShardRecord& nlohmann_json_t) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <compare>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -95,14 +97,15 @@ struct NodeRecord {
   // Each may be empty. See ShareDomain in failure_domains.h.
   std::string host_id{};
   std::string boot_id{};
-  // Nonzero from an orderly stop until the next start. See supervision/stop_record.h.
-  uint64_t stop_id = 0;
+  uint64_t stop_id = 0;  // Nonzero from an orderly stop of version 0.5 until the next start.
   // The copies whose indexes fit its memory; 0 if there is room for several more. The node itself
   // writes these two, from format level 5 on.
   uint32_t max_copy_count = 0;
   bool is_memory_low = false;  // That many copies are placed on it.
   // Its machine's recent steal time, rounded down. From format level 5 on.
   uint32_t stolen_cpu_percent = 0;
+  // Random for each process that registers the name. Version 0.5 resets it to 0.
+  uint64_t start_id = 0;
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -152,6 +155,15 @@ struct Succession {
   bool operator==(const Succession&) const = default;
 };
 
+// One opening of a copy by a process. A later one is higher. See membership/incarnation_table.h.
+struct Incarnation {
+  uint64_t number = 0;  // 0 before format level 6.
+  uint64_t id = 0;      // Random, because two processes may choose one number.
+
+  auto operator<=>(const Incarnation&) const = default;
+};
+using IncarnationMap = std::map<CopyId, Incarnation>;
+
 // A shard's active configuration and highest reserved epoch. After its creation only the shard's
 // own copies and `pinkv recover-shard` write it, by compare-and-swap.
 struct ShardRecord {
@@ -176,6 +188,7 @@ struct ShardRecord {
   uint32_t node_count = 0;
   // The members at the time of an accepted data loss that have not become voters again.
   std::vector<CopyId> abandoned_copies{};
+  IncarnationMap incarnations{};  // Of the members. Requires format level 6.
 
   bool operator==(const ShardRecord&) const = default;
   const Member* FindMember(CopyId copy) const {

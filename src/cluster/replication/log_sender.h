@@ -82,6 +82,7 @@ class LogSender {
   Runtime& runtime_;
   Store& store_;
   PeerAddress replica_;
+  Incarnation replica_incarnation_;            // Of the current connection.
   std::optional<RoundTripMeter> round_trips_;  // Of the current connection.
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;

@@ -54,7 +54,7 @@ uint64_t Replica::RequestReadIndex() {
 
 Task<> Replica::Run() {
   co_await store_.WaitForLogMutations();
-  StreamAccept accept;
+  StreamAccept accept{.incarnations = metadata_.incarnations().Describe()};
   has_withheld_history_ = admission_.ShouldRestartLog();
   if (store_.state() != StoreState::kEmpty && !has_withheld_history_) {
     accept.history = store_.log().history();
@@ -83,10 +83,12 @@ Task<Status> Replica::ReceiveLog() {
 
 Task<Status> Replica::ReceiveAppends() {
   const PeerAddress source = open_.primary.GetPeerAddress();
+  const Incarnation incarnation = FindIncarnation(open_.incarnations, source.copy);
   while (true) {
     receive_start_time_ = context_.runtime.Now();
     CO_ASSIGN_OR_RETURN(StreamAppend message, co_await connection_->Receive<StreamAppend>());
     receive_start_time_ = kNoDeadline;
+    CO_RETURN_IF_ERROR(metadata_.incarnations().CheckSender(source.copy, incarnation));
     MeasureSilence();
     UpdatePrimarySilence();
     if (is_relayed_ && !connection_->payload().empty()) {

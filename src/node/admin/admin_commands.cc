@@ -26,7 +26,6 @@
 #include "node/admin/record_exchange.h"
 #include "node/admin/recovery_fencing.h"
 #include "node/admin/shard_recovery.h"
-#include "node/admin/stop_claims.h"
 #include "node/admin/verification.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
@@ -186,33 +185,10 @@ Reply HandleRecords(AdminContext& context, Parameters parameters) {
       });
 }
 
-// The caller names the receiver, because another node may have taken over its address.
-Result<StopClaim> ParseStopClaim(const AdminContext& context, Parameters parameters) {
-  if (parameters[0] != context.loop.node.info.name) {
-    return MakeError(ErrorCode::kNotFound, "this is node {:?}, not {:?}",
-                     context.loop.node.info.name, parameters[0]);
-  }
-  StopClaim claim{.node = parameters[1]};
-  ASSIGN_OR_RETURN(claim.start_id, ParseNumber("START_ID", parameters[2]));
-  return claim;
-}
-
-Reply HandleClaimStop(AdminContext& context, Parameters parameters) {
-  CO_ASSIGN_OR_RETURN(const StopClaim claim, ParseStopClaim(context, parameters));
-  const auto add_claim = [claim](NodeLoop& loop) { return loop.stop_claims->AddClaim(claim); };
-  CO_RETURN_IF_ERROR(co_await context.loop.CallOnLoop<Status>(kControlLoopIndex, add_claim));
+// Version 0.5 sends it before it starts without etcd. Only nodes of that version confirm its
+// orderly stops, so only those need to store the claim.
+Reply HandleClaimStop(AdminContext& /*context*/, Parameters /*parameters*/) {
   co_return FormatJson(true);
-}
-
-Reply HandleCheckStop(AdminContext& context, Parameters parameters) {
-  CO_ASSIGN_OR_RETURN(StopClaim claim, ParseStopClaim(context, parameters));
-  CO_ASSIGN_OR_RETURN(const uint64_t recovery_id, ParseNumber("RECOVERY_ID", parameters[3]));
-  CO_ASSIGN_OR_RETURN(const uint64_t revision, ParseNumber("REVISION", parameters[4]));
-  claim.version = {.recovery_id = recovery_id, .revision = static_cast<Revision>(revision)};
-  const auto check = [claim](NodeLoop& loop) { return loop.stop_claims->IsOnlyClaim(claim); };
-  CO_ASSIGN_OR_RETURN(const bool is_only_claim,
-                      co_await context.loop.CallOnLoop<Result<bool>>(kControlLoopIndex, check));
-  co_return FormatJson(is_only_claim);
 }
 
 Reply HandleAnnouncePrimary(AdminContext& context, Parameters parameters) {
@@ -433,7 +409,6 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"view", "VIEW CLUSTER_ID REVISION", 2, 2, HandleView},
     {"records", "RECORDS CLUSTER_ID REVISION", 2, 2, HandleRecords},
     {"claim-stop", "CLAIM-STOP RECEIVER NODE START_ID", 3, 3, HandleClaimStop},
-    {"check-stop", "CHECK-STOP RECEIVER NODE START_ID RECOVERY_ID REVISION", 5, 5, HandleCheckStop},
     {"announce-primary", "ANNOUNCE-PRIMARY ANNOUNCEMENT", 1, 1, HandleAnnouncePrimary},
     {"operation", "OPERATION OPERATION_ID", 1, 1, HandleOperation},
     {"migrate", "MIGRATE SLOTS SHARD", 2, 2, HandleMigrate},

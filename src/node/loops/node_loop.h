@@ -9,13 +9,14 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/condition_registry.h"
+#include "cluster/membership/copy_context.h"
 #include "cluster/metadata/change_history.h"
 #include "node/loops/log_end_cache.h"
 #include "node/loops/node_options.h"
-#include "node/loops/stopped_copy.h"
 #include "runtime/async/combinators.h"
 #include "runtime/pacing/read_load_meter.h"
 #include "server/connection/client_context.h"
@@ -26,28 +27,49 @@ namespace pinkv {
 
 class CopyVerifier;
 class NodeLoop;
-class StopClaims;
 class ViewConfirmer;
 
 // The loop that watches etcd, serves the seed port and supervises the copies.
 inline constexpr size_t kControlLoopIndex = 0;
 
-// The promises of the copies that this process has closed, for their successors. Thread-safe.
-class ClosedCopyPromises {
+// What the next opening of a copy learns from the earlier ones. Thread-safe.
+class ClosedCopyRegistry {
  public:
-  void RecordPromise(ShardId shard, Epoch promise) {
+  // The copies that this process has closed.
+  void RecordState(ShardId shard, ClosedCopyState state) {
     const std::scoped_lock lock(mutex_);
-    promises_[shard] = promise;
+    states_.insert_or_assign(shard, std::move(state));
   }
-  std::optional<Epoch> FindPromise(ShardId shard) const {
+  std::optional<ClosedCopyState> FindState(ShardId shard) const {
     const std::scoped_lock lock(mutex_);
-    const auto entry = promises_.find(shard);
-    return entry == promises_.end() ? std::nullopt : std::optional(entry->second);
+    const auto entry = states_.find(shard);
+    return entry == states_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  // The copies that have not been open since an orderly stop, of this process or an earlier one.
+  void RecordStop(const StoppedCopy& stop) {
+    const std::scoped_lock lock(mutex_);
+    stops_.insert_or_assign(stop.id, stop);
+  }
+  std::optional<StoppedCopy> FindStop(CopyId copy) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = stops_.find(copy);
+    return entry == stops_.end() ? std::nullopt : std::optional(entry->second);
+  }
+  std::optional<StoppedCopy> TakeStop(CopyId copy) {
+    const std::scoped_lock lock(mutex_);
+    auto entry = stops_.extract(copy);
+    return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+  }
+  std::map<CopyId, StoppedCopy> TakeStops() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(stops_, {});
   }
 
  private:
   mutable std::mutex mutex_;
-  std::map<ShardId, Epoch> promises_;
+  std::map<ShardId, ClosedCopyState> states_;
+  std::map<CopyId, StoppedCopy> stops_;
 };
 
 // What the loops of a node share. Each member is thread-safe, or constant once the loops run.
@@ -68,9 +90,7 @@ struct NodeState {
   std::atomic<bool> is_cpu_starved = false;
   std::atomic<Duration> cpu_time_per_core{};  // Of the process, over the cores that it can use.
   std::atomic<bool> is_overloaded = false;
-  std::atomic<bool> is_registered = false;  // In an etcd whose records it has accepted.
-  std::atomic<uint64_t> removed_stop_id =
-      0;                                     // The NodeRecord::stop_id that the registration found.
+  std::atomic<bool> is_registered = false;   // In an etcd whose records it has accepted.
   std::atomic<uint32_t> max_copy_count = 0;  // See NodeRecord::max_copy_count.
   BackgroundScheduler scheduler{options.max_transfer_bytes_per_second,
                                 options.min_transfer_bytes_per_second};
@@ -78,7 +98,7 @@ struct NodeState {
   DiskSpaceManager disk_space{
       {options.data_directory, options.segment_size_bytes, options.lease_cap_bytes}};
   archive::JobLimiter archive_jobs;
-  ClosedCopyPromises closed_copy_promises;
+  ClosedCopyRegistry closed_copies;
   std::vector<LoopHandle> loops;
 };
 
@@ -160,7 +180,6 @@ class NodeLoop {
   MonotonicTime next_view_confirmation_time;
   std::shared_ptr<ViewConfirmer> view_confirmer;  // On the control loop.
   ChangeHistory relayed_changes{runtime};         // On the control loop of a watch relay.
-  std::shared_ptr<StopClaims> stop_claims;        // On the control loop.
   std::shared_ptr<const ClusterView> saved_view;  // On the control loop: as at the start.
   // `cluster` has saved or borrowed records, and no operations.
   bool has_provisional_view = false;
@@ -181,7 +200,7 @@ class NodeLoop {
   bool is_stopping = false;
   size_t pending_role_transfer_count = 0;
   bool is_closing_copies = false;  // The last step of an orderly stop.
-  std::vector<StoppedCopy> stopped_copies;
+  Status exit_status;              // On the control loop. An error ends the process at once.
   // Notified when one of the four above changes, and when a copy closes.
   Notifier shutdown_changed{runtime};
 

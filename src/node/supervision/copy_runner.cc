@@ -17,11 +17,11 @@
 #include "node/admin/full_replica_resync.h"
 #include "node/admin/recovery_fencing.h"
 #include "node/admin/saturation_monitor.h"
-#include "node/admin/stop_claims.h"
 #include "node/standby/standby_service.h"
 #include "node/supervision/copy_health.h"
 #include "node/supervision/format_converter.h"
 #include "node/supervision/kept_file_collector.h"
+#include "node/supervision/node_registration.h"
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
 #include "server/connection/client_server.h"
@@ -87,14 +87,24 @@ Task<> EnableFormatsAfterUpgrade(NodeLoop& loop, Store& store) {
 }
 
 // A log that version 0.5 has written last has no marker.
-Status CheckStoppedLogExists(const Store& store, const CopyOptions& options) {
-  if (!options.resumed || store.log().end().address >= options.resumed->state.durable_address ||
+Status CheckStoppedLogExists(const NodeState& node, const Store& store,
+                             const CopyOptions& options) {
+  const std::optional<StoppedCopy> stop = node.closed_copies.FindStop(options.identity.id);
+  if (!stop || store.log().end().address >= stop->durable_address ||
       !store.log().ListRecoverySegments({}).empty()) {
     return {};
   }
   return MakeError(ErrorCode::kCorruption,
                    "the files *.log of {} are missing; they ended at address {}",
-                   options.store.directory, options.resumed->state.durable_address);
+                   options.store.directory, stop->durable_address);
+}
+
+// Only the first opening has it, because a later one may have promised more.
+std::optional<StoppedCopy> TakeProvableStop(NodeState& node, CopyId copy, const Store& store) {
+  std::optional<StoppedCopy> stop = node.closed_copies.TakeStop(copy);
+  const bool is_provable =
+      stop && !stop->incarnations.empty() && store.log().end().address >= stop->durable_address;
+  return is_provable ? stop : std::nullopt;
 }
 
 // The ports open after recovery, so that a caller is refused instead of waiting in the backlog.
@@ -102,7 +112,6 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   Runtime& runtime = loop.runtime;
   NodeState& node = loop.node;
   const CopyIdentity& identity = options.identity;
-  if (options.resumed) co_await WaitUntilStartIsRecorded(loop, identity.shard, *options.resumed);
   const MonotonicTime start_time = runtime.Now();
   salvage::ClosedRecordFinder finder(node.options.data_directory);
   salvage::ClosedMemberFinder member_finder(runtime, node.scheduler, node.options.data_directory);
@@ -123,7 +132,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   repair.set_startup_fetcher(nullptr);
   // Store::Open creates an empty store if the directory has vanished since the supervisor's check.
   CO_RETURN_IF_ERROR(co_await DataDirectory::CheckIdentityExists(runtime, options.store.directory));
-  CO_RETURN_IF_ERROR(CheckStoppedLogExists(*store, options));
+  CO_RETURN_IF_ERROR(CheckStoppedLogExists(node, *store, options));
   store->context().files.set_writes_salted_files(true);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));
@@ -145,13 +154,14 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
                                .peer_port = identity.peer_port()},
                       .directory = options.store.directory,
                       .ask_most_nodes = std::bind_front(AskMostNodes, std::ref(loop)),
-                      .claim_last_stop = std::bind_front(ClaimLastStop, std::ref(loop)),
                       .sync_group_bytes = node.options.sync_group_bytes,
-                      .inherited_promise = node.closed_copy_promises.FindPromise(identity.shard)};
+                      .inherited_state = node.closed_copies.FindState(identity.shard),
+                      .unproven_stop = TakeProvableStop(node, identity.id, *store)};
   CO_ASSIGN_OR_RETURN(const auto replicator, co_await Replicator::Open(context));
   const absl::Cleanup keep_promise = [&] {
-    if (!replicator->has_restored_promise()) return;
-    node.closed_copy_promises.RecordPromise(identity.shard, replicator->epoch());
+    if (auto state = replicator->DescribeClosedCopy()) {
+      node.closed_copies.RecordState(identity.shard, std::move(*state));
+    }
   };
   archive::Archiver archiver(
       context, *replicator,
@@ -170,9 +180,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
     loop.verifiers.erase(identity.shard);
     loop.open_peer_ports.erase(identity.peer_port());
     if (!loop.is_closing_copies) return;
-    if (auto stopped = DescribeStoppedCopy(context, *replicator)) {
-      loop.stopped_copies.push_back(std::move(*stopped));
-    }
+    if (const auto stop = replicator->DescribeOrderlyStop()) node.closed_copies.RecordStop(*stop);
     loop.shutdown_changed.NotifyAll();
   };
   ClientContext client_context = MakeClientContext(loop, identity.client_port, &copy);
@@ -180,9 +188,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
     return FetchWallTime(loop.runtime, std::move(endpoint), loop.GetNodeCredentials());
   });
   TaskScope scope(runtime);
-  if (options.resumed && store->log().end().address >= options.resumed->state.durable_address) {
-    scope.Spawn(ProveOrderlyStop(loop, context, *replicator, *options.resumed));
-  }
+  scope.Spawn(ExitOnceReplaced(loop, *replicator));
   scope.Spawn(TransferPrimaryRoleAtShutdown(loop, copy));
   scope.Spawn(EnableFormatsAfterUpgrade(loop, *store));
   scope.Spawn(HandOverFromFullDisk(loop, copy));

@@ -4,7 +4,6 @@
 #include "cluster/metadata/records.h"
 #include "node/loops/node_loop.h"
 #include "node/supervision/data_directory.h"
-#include "node/supervision/stop_record.h"
 
 namespace pinkv {
 
@@ -12,7 +11,6 @@ struct CopyOptions {
   CopyIdentity identity;
   uint64_t cluster_id = 0;
   StoreOptions store;
-  std::optional<ResumedCopy> resumed;
 };
 
 // See Replicator::is_removed, Replicator::is_outdated and WaitUntilResyncFreesDisk.

@@ -74,7 +74,7 @@ ReusePolicy GetReusePolicy(CopyExit exit) {
 }  // namespace
 
 CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
-                               const DataDirectoryContents& contents, const StopRecord& last_stop)
+                               const DataDirectoryContents& contents)
     : loop_(loop),
       directory_(directory),
       cluster_(std::move(cluster)),
@@ -88,10 +88,6 @@ CopySupervisor::CopySupervisor(NodeLoop& loop, DataDirectory& directory, Cluster
     loop_.node.disk_space.lease_budget().ExpectCopy(directory_.GetCopyPath(identity));
     HostedCopy& copy = StartCopy(identity, /*is_saved=*/identity.client_port != 0);
     copy.has_directory = true;
-    const auto stopped = std::ranges::find(last_stop.copies, identity.id, &StoppedCopy::id);
-    if (stopped != last_stop.copies.end()) {
-      copy.resumed = {last_stop.id, last_stop.replaced_revision, *stopped};
-    }
   }
   for (const CopyDirectory& copy : contents.retained_copies) retained_.Add(copy);
   for (const std::string& path : contents.removed_paths) retained_.FinishDeletion(path);
@@ -391,17 +387,15 @@ Task<Result<CopyExit>> CopySupervisor::RunCopyOnce(HostedCopy& copy) {
   const CopyOptions options{
       .identity = copy.identity,
       .cluster_id = cluster_.cluster_id,
-      .store = {.directory = directory_.GetCopyPath(copy.identity),
-                .hash_seed = cluster_.hash_seed,
-                .segment_size_bytes = node.segment_size_bytes,
-                .checkpoint_interval = node.checkpoint_interval,
-                .memory_budget_bytes =
-                    ComputeMemoryShare(loop_.node.info.memory_limit_bytes, 0, copies_.size())
-                        .share_bytes,
-                .group_commit = node.group_commit,
-                .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)},
-      .resumed = copy.resumed};
-  copy.resumed.reset();
+      .store = {
+          .directory = directory_.GetCopyPath(copy.identity),
+          .hash_seed = cluster_.hash_seed,
+          .segment_size_bytes = node.segment_size_bytes,
+          .checkpoint_interval = node.checkpoint_interval,
+          .memory_budget_bytes =
+              ComputeMemoryShare(loop_.node.info.memory_limit_bytes, 0, copies_.size()).share_bytes,
+          .group_commit = node.group_commit,
+          .conditions = loop_.node.conditions.GetCopyScope(copy.identity.shard)}};
   co_return co_await loop_.CallOnLoop<Result<CopyExit>>(
       copy.loop_index, [options](NodeLoop& loop) { return RunCopy(loop, options); });
 }

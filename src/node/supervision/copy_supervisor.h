@@ -25,7 +25,7 @@ class CopySupervisor {
  public:
   // Starts the copies in `contents`. `directory` is bound to `cluster`.
   CopySupervisor(NodeLoop& loop, DataDirectory& directory, ClusterRecord cluster,
-                 const DataDirectoryContents& contents, const StopRecord& last_stop);
+                 const DataDirectoryContents& contents);
 
   // Creates a copy for each placement that names this node. Returns only if a copy has a format
   // that this version cannot read, or if a directory has vanished.
@@ -42,8 +42,7 @@ class CopySupervisor {
     bool needs_salvage = false;
     int io_failure_count = 0;  // Recent ones, on a disk that works otherwise.
     int invariant_failure_count = 0;
-    int withdrawal_count = 0;              // Recent stops with kAborted.
-    std::optional<ResumedCopy> resumed{};  // Until it is first opened.
+    int withdrawal_count = 0;  // Recent stops with kAborted.
   };
 
   void StartMissingCopy(const ShardRecord& shard, const PlacementRecord& placement);

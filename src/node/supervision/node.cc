@@ -19,7 +19,6 @@
 #include "node/admin/overload_monitor.h"
 #include "node/admin/placement_requests.h"
 #include "node/admin/record_exchange.h"
-#include "node/admin/stop_claims.h"
 #include "node/admin/upgrade_monitor.h"
 #include "node/admin/view_confirmer.h"
 #include "node/admin/watch_relay.h"
@@ -29,6 +28,7 @@
 #include "node/supervision/lost_voters.h"
 #include "node/supervision/memory_budget.h"
 #include "node/supervision/node_registration.h"
+#include "node/supervision/stop_record.h"
 #include "server/connection/client_memory.h"
 #include "server/connection/client_server.h"
 
@@ -88,8 +88,6 @@ Node::Node(const NodeOptions& options, std::span<Runtime* const> runtimes,
   }
   unfenced_metadata_ = create_metadata_store(control_loop().runtime);
   control_loop().view_confirmer = std::make_shared<ViewConfirmer>(control_loop());
-  control_loop().stop_claims =
-      std::make_shared<StopClaims>(control_loop().runtime, options.data_directory);
 }
 
 Task<Status> Node::Run() {
@@ -97,7 +95,7 @@ Task<Status> Node::Run() {
   CO_ASSIGN_OR_RETURN(const DataDirectoryContents contents, co_await directory_.Open());
   CO_RETURN_IF_ERROR(co_await saved_metadata_.Load());
   loop.saved_view = saved_metadata_.newest_view();
-  last_stop_ = co_await ReadStopRecord(loop);
+  has_stop_record_ = co_await LoadStopRecord(loop, contents);
   CO_ASSIGN_OR_RETURN(
       const auto listener,
       co_await ListenWithRetry(loop.runtime, loop.GetBindEndpoint(state_.options.port)));
@@ -203,19 +201,14 @@ Task<> Node::StartWithoutEtcd() {
 }
 
 Task<Status> Node::PublishProvisionalView() {
-  CO_RETURN_IF_ERROR(last_stop_);
   const auto saved_view = saved_metadata_.newest_view();
   CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *saved_view));
   CO_RETURN_IF_ERROR(CheckClusterId(directory_.cluster_id(), saved_view->cluster));
   CO_ASSIGN_OR_RETURN(const auto view, co_await FetchNewestRecords(control_loop(), saved_view));
-  if (has_etcd_view_) co_return {};
   CO_RETURN_IF_ERROR(CheckCanStartWithoutEtcd(state_, *view));
-  // Only that record names the peers that would vouch for the stop, and so need this process's
-  // claim.
-  const uint64_t stop_id = view->nodes.at(state_.info.name).record.stop_id;
-  if (stop_id != 0 && stop_id != last_stop_->id) {
-    co_return MakeError(ErrorCode::kConflict, "its disk lacks the record of its last orderly stop");
-  }
+  CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(
+      control_loop(), view->nodes.at(state_.info.name).record, directory_.cluster_id()));
+  if (has_etcd_view_) co_return {};
   CO_RETURN_IF_ERROR(saved_metadata_.AcceptBorrowedView(view));
   LogWarning("starting without etcd, from the records of revision {}", view->revision);
   control_loop().runtime.ReachProbe("node.started_without_etcd");
@@ -241,10 +234,10 @@ Task<Status> Node::ExchangeRollbackReports() {
 Task<Status> Node::RegisterAndFollowEtcd(const DataDirectoryContents& contents) {
   NodeLoop& loop = control_loop();
   MetadataStore& metadata = *unfenced_metadata_;
-  const bool has_stop_record = !last_stop_ || last_stop_->id != 0;
+  const uint64_t start_id = loop.runtime.GetRandom() | 1;
   CO_ASSIGN_OR_RETURN(
       const Revision revision,
-      co_await RegisterNode(loop, metadata, directory_.cluster_id(), contents, has_stop_record));
+      co_await RegisterNode(loop, metadata, directory_.cluster_id(), contents, start_id));
   if (const Status status = co_await CheckEtcdNotRestored(
           loop.runtime, metadata, state_.options.data_directory, directory_.cluster_id() != 0);
       !status) {
@@ -276,10 +269,9 @@ Task<Status> Node::RegisterAndFollowEtcd(const DataDirectoryContents& contents) 
   scope.Spawn(MonitorUpgrade(loop));
   scope.Spawn(saved_metadata_.SaveChanges(loop.cluster));
   scope.Spawn(SupersedeLostVoters(loop));
-  scope.Spawn(loop.stop_claims->VersionClaims(loop));
   scope.Spawn(PublishNodeConditions(loop, has_left_topology_));
-  if (has_stop_record) scope.Spawn(DeleteStopRecordOnceRegistered(loop));
-  co_return co_await Race(loop.runtime, WaitForRegistrationLoss(loop, revision),
+  if (has_stop_record_) scope.Spawn(DeleteStopRecordOnceRegistered(loop));
+  co_return co_await Race(loop.runtime, WaitForRegistrationLoss(loop, revision, start_id),
                           ExchangeRollbackReports());
 }
 
@@ -295,13 +287,14 @@ Task<Status> Node::RunCopies(const DataDirectoryContents& contents) {
   if (directory_.cluster_id() == 0) {
     CO_RETURN_IF_ERROR(co_await directory_.BindToCluster(cluster.cluster_id));
   }
-  CopySupervisor supervisor(loop, directory_, cluster, contents, last_stop_.value_or(StopRecord{}));
+  CopySupervisor supervisor(loop, directory_, cluster, contents);
   co_return std::unexpected(co_await supervisor.Run());
 }
 
 Task<Status> Node::WaitForShutdown() {
   NodeLoop& loop = control_loop();
-  while (!loop.is_stopping) co_await loop.shutdown_changed.Wait();
+  while (!loop.is_stopping && loop.exit_status) co_await loop.shutdown_changed.Wait();
+  CO_RETURN_IF_ERROR(loop.exit_status);
   LogInfo("node {} hands over its primary roles and stops", state_.options.name);
   co_await loop.CallOnAllLoops<Status>(TransferPrimaryRoles);
   // Some clients close their connections to a copy that leaves the topology, and then send the

@@ -12,7 +12,6 @@
 #include "node/supervision/data_directory.h"
 #include "node/supervision/fenced_metadata.h"
 #include "node/supervision/saved_metadata.h"
-#include "node/supervision/stop_record.h"
 
 namespace pinkv {
 
@@ -83,7 +82,7 @@ class Node {
   bool has_etcd_view_ = false;  // Accepted or not.
   bool has_detected_rollback_ = false;
   Status exit_status_;  // Of a view with which the node must not run.
-  Result<StopRecord> last_stop_;
+  bool has_stop_record_ = false;
   std::vector<std::shared_ptr<NodeLoop>> loops_;
   std::unique_ptr<MetadataStore> unfenced_metadata_;  // Of the control loop.
 };

@@ -29,31 +29,6 @@ Task<Status> CheckClusterSecret(NodeLoop& loop, MetadataStore& metadata) {
   }
 }
 
-// A node that has the name's data may ignore a server at its old address that refuses it.
-Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, uint64_t bound_cluster_id) {
-  const NodeInfo& info = loop.node.info;
-  const bool has_data = bound_cluster_id != 0;
-  const std::string address = stored.seed_endpoint.ToString();
-  const auto report = co_await FetchNodeReport(loop.runtime, stored, loop.GetNodeCredentials());
-  if (report) {
-    // The old endpoint may be another name for this process's own port.
-    if (report->pid == info.process_id && report->started_at == info.started_at) co_return {};
-    // A node of another cluster may have the same name and credentials.
-    if (has_data && report->cluster_id != 0 && report->cluster_id != bound_cluster_id) co_return {};
-    co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
-                        info.name, address);
-  }
-  const ErrorCode code = report.error().code;
-  if (has_data || code == ErrorCode::kTimeout || code == ErrorCode::kNotFound) co_return {};
-  const auto socket = co_await WithTimeout(loop.runtime, kConnectTimeout,
-                                           loop.runtime.network().Connect(stored.seed_endpoint));
-  if (!socket) co_return {};
-  co_return MakeError(ErrorCode::kAlreadyExists,
-                      "the name {:?} is registered at {}, where a server is running that does not "
-                      "accept this node's credentials: {}",
-                      info.name, address, report.error());
-}
-
 bool ContainsCopy(const DataDirectoryContents& contents, ShardId shard, CopyId copy) {
   const auto live = contents.copies.find(shard);
   return (live != contents.copies.end() && live->second.id == copy) ||
@@ -82,7 +57,7 @@ Task<Status> CheckDiskIsNotExpected(NodeLoop& loop, MetadataStore& metadata, Nod
 Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, MetadataStore& metadata,
                                            uint64_t bound_cluster_id,
                                            const DataDirectoryContents& contents,
-                                           bool may_have_stop_id) {
+                                           uint64_t start_id) {
   CO_ASSIGN_OR_RETURN(const auto cluster, co_await FetchRecordOr(metadata, ClusterRecord{}));
   const bool is_initialized = cluster.revision != 0;
   CO_RETURN_IF_ERROR(CheckClusterId(bound_cluster_id,
@@ -101,21 +76,15 @@ Task<Result<Revision>> AttemptRegistration(NodeLoop& loop, MetadataStore& metada
   // A restart does not prove that the other nodes can reach this one.
   record.is_down = stored.record.is_down;
   record.is_lost = stored.record.is_lost;
-  if (stored.record.seed_endpoint != record.seed_endpoint) {
+  record.start_id = start_id;
+  if (stored.revision != 0) {
     CO_RETURN_IF_ERROR(co_await CheckNameIsUnused(loop, stored.record, bound_cluster_id));
+  }
+  if (stored.record.seed_endpoint != record.seed_endpoint) {
     CO_RETURN_IF_ERROR(co_await CheckDiskIsNotExpected(loop, metadata, stored.record, contents));
   }
   if (is_initialized) CO_RETURN_IF_ERROR(co_await ExcludeOldReleases(loop, metadata, cluster));
-  // Without a write, a late swap or a stale read could leave a stop id in etcd.
-  if (stored.revision != 0 && stored.record == record && !may_have_stop_id) {
-    co_return stored.revision;
-  }
-  Result<Revision> revision = co_await SwapRecord(metadata, record, stored.revision);
-  // After a swap with an unknown outcome, the next attempt may find the id removed.
-  if (stored.record.stop_id != 0 && (revision || revision.error().code != ErrorCode::kConflict)) {
-    loop.node.removed_stop_id = stored.record.stop_id;
-  }
-  co_return revision;
+  co_return co_await SwapRecord(metadata, record, stored.revision);
 }
 
 bool IsTransient(ErrorCode code) {
@@ -132,13 +101,42 @@ Status CheckClusterId(uint64_t bound_cluster_id, const std::optional<ClusterReco
                    cluster ? fmt::format("cluster {}", cluster->cluster_id) : "no cluster");
 }
 
+// A node that has the name's data may ignore a server at its old address that refuses it. Its own
+// address is checked too, because a host name may lead to another machine.
+Task<Status> CheckNameIsUnused(NodeLoop& loop, NodeRecord stored, uint64_t bound_cluster_id) {
+  const NodeInfo& info = loop.node.info;
+  const bool has_data = bound_cluster_id != 0;
+  const std::string address = stored.seed_endpoint.ToString();
+  const auto report = co_await FetchNodeReport(loop.runtime, stored, loop.GetNodeCredentials());
+  if (report) {
+    // The old endpoint may be another name for this process's own port.
+    if (report->pid == info.process_id && report->started_at == info.started_at) co_return {};
+    // A node of another cluster may have the same name and credentials.
+    if (has_data && report->cluster_id != 0 && report->cluster_id != bound_cluster_id) co_return {};
+    co_return MakeError(ErrorCode::kAlreadyExists, "a node named {:?} is already running at {}",
+                        info.name, address);
+  }
+  const ErrorCode code = report.error().code;
+  if (has_data || stored.seed_endpoint == info.seed_endpoint || code == ErrorCode::kTimeout ||
+      code == ErrorCode::kNotFound) {
+    co_return {};
+  }
+  const auto socket = co_await WithTimeout(loop.runtime, kConnectTimeout,
+                                           loop.runtime.network().Connect(stored.seed_endpoint));
+  if (!socket) co_return {};
+  co_return MakeError(ErrorCode::kAlreadyExists,
+                      "the name {:?} is registered at {}, where a server is running that does not "
+                      "accept this node's credentials: {}",
+                      info.name, address, report.error());
+}
+
 Task<Result<Revision>> RegisterNode(NodeLoop& loop, MetadataStore& metadata,
                                     uint64_t bound_cluster_id,
-                                    const DataDirectoryContents& contents, bool may_have_stop_id) {
+                                    const DataDirectoryContents& contents, uint64_t start_id) {
   MonotonicTime next_warning_time = loop.runtime.Now();
   while (true) {
     Result<Revision> revision =
-        co_await AttemptRegistration(loop, metadata, bound_cluster_id, contents, may_have_stop_id);
+        co_await AttemptRegistration(loop, metadata, bound_cluster_id, contents, start_id);
     if (revision || !IsTransient(revision.error().code)) co_return revision;
     if (loop.runtime.Now() >= next_warning_time) {
       LogWarning("cannot register the node, retrying: {}", revision.error());
@@ -164,21 +162,41 @@ Status CheckCanStartWithoutEtcd(const NodeState& node, const ClusterView& view) 
   if (!record.lost_copies.empty()) {
     return MakeError(ErrorCode::kConflict, "its disk is declared lost");
   }
+  // After a downgrade, the disk of that stop would be trusted although this process has run since.
+  if (record.stop_id != 0) {
+    return MakeError(ErrorCode::kConflict, "its last orderly stop was one of version 0.5");
+  }
   return {};
 }
 
-Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision) {
+Task<Status> WaitForRegistrationLoss(NodeLoop& loop, Revision revision, uint64_t start_id) {
   const NodeInfo& info = loop.node.info;
+  const auto is_other_process = [&](const NodeRecord& record) {
+    return record.seed_endpoint != info.seed_endpoint ||
+           (record.start_id != 0 && record.start_id != start_id);
+  };
   while (true) {
     const auto& nodes = loop.cluster.view()->nodes;
     const auto node = nodes.find(info.name);
     if (node != nodes.end() && node->second.revision > revision &&
-        node->second.record.seed_endpoint != info.seed_endpoint) {
+        is_other_process(node->second.record)) {
       co_return MakeError(ErrorCode::kAlreadyExists, "the node at {} has taken over the name {:?}",
                           node->second.record.seed_endpoint.ToString(), info.name);
     }
     co_await loop.cluster.changed().Wait();
   }
+}
+
+Task<> ExitOnceReplaced(NodeLoop& loop, Replicator& replicator) {
+  while (replicator.CheckNotReplaced()) co_await replicator.role_changed().Wait();
+  loop.runtime.ReachProbe("node.incarnation_replaced");
+  (void)co_await loop.CallOnLoop<Status>(
+      kControlLoopIndex,
+      [status = replicator.CheckNotReplaced()](NodeLoop& control_loop) -> Task<Status> {
+        control_loop.exit_status = status;
+        control_loop.shutdown_changed.NotifyAll();
+        co_return {};
+      });
 }
 
 }  // namespace pinkv

@@ -1,95 +1,89 @@
 #include "node/supervision/stop_record.h"
 
 #include <algorithm>
-#include <iterator>
-#include <utility>
+#include <map>
+#include <string>
+#include <vector>
 
 #include "base/logging.h"
 #include "base/serialization.h"
-#include "cluster/membership/logged_membership.h"
-#include "cluster/metadata/failure_domains.h"
-#include "node/admin/node_report.h"
-#include "node/admin/stop_claims.h"
 #include "runtime/async/state_file.h"
 
 namespace pinkv {
 namespace {
 
-constexpr uint32_t kStopRecordFormatVersion = 2;
+using StopRecord = std::map<CopyId, StoppedCopy>;
+
+// Only the addresses are used, which show that a log is missing.
+struct Version05StopRecord {
+  struct Copy {
+    CopyId id;
+    LogAddress durable_address;
+    Epoch promised_epoch;
+    std::vector<Member> peers;
+  };
+
+  uint64_t id = 0;
+  Revision replaced_revision = 0;
+  std::vector<Copy> copies;
+};
+
+constexpr uint32_t kVersion05StopRecordFormatVersion = 2;
+constexpr uint32_t kStopRecordFormatVersion = 3;
 constexpr const char* kStopRecordFileName = "stop-record";
-// A node that stops without etcd is delayed by the first, and by the second at most.
-constexpr Duration kEtcdReadTimeout = 1s;
+// A hung disk delays a stop by this much.
 constexpr Duration kRecordingTimeout = 5s;
-constexpr Duration kPollInterval = 100ms;
-// Most copies catch up sooner, and then ask no peer.
-constexpr Duration kProofInterval = 300ms;
 
 StateFile OpenStopRecord(NodeLoop& loop) {
   return {loop.runtime, loop.node.options.data_directory, kStopRecordFileName,
-          kStopRecordFormatVersion};
+          kVersion05StopRecordFormatVersion, kStopRecordFormatVersion};
 }
 
-Task<std::vector<StoppedCopy>> CloseCopies(NodeLoop& loop) {
+Result<StopRecord> DecodeStopRecord(uint32_t format_version, std::string_view bytes) {
+  if (format_version == kStopRecordFormatVersion) return Decode<StopRecord>(bytes);
+  ASSIGN_OR_RETURN(const auto old_record, Decode<Version05StopRecord>(bytes));
+  StopRecord record;
+  for (const Version05StopRecord::Copy& copy : old_record.copies) {
+    record[copy.id] = {.id = copy.id, .durable_address = copy.durable_address};
+  }
+  return record;
+}
+
+Task<Status> CloseCopies(NodeLoop& loop) {
   loop.is_closing_copies = true;
   loop.shutdown_changed.NotifyAll();
   while (!loop.open_copies.empty()) co_await loop.shutdown_changed.Wait();
-  co_return std::move(loop.stopped_copies);
+  co_return {};
 }
 
 Task<Status> RecordStop(NodeLoop& loop) {
-  const NodeInfo& info = loop.node.info;
-  const auto fetch_own_record = [&] {
-    return WithTimeout(
-        loop.runtime, kEtcdReadTimeout,
-        FetchRecordByKey<NodeRecord>(*loop.metadata, MakeRecordKey<NodeRecord>(info.name)));
-  };
-  StopRecord record{.id = loop.runtime.GetRandom() | 1};
-  for (auto& copies : co_await loop.CallOnAllLoops<std::vector<StoppedCopy>>(CloseCopies)) {
-    std::ranges::move(copies, std::back_inserter(record.copies));
-  }
-  if (record.copies.empty()) co_return {};
+  co_await loop.CallOnAllLoops<Status>(CloseCopies);
+  StopRecord record = loop.node.closed_copies.TakeStops();
+  std::erase_if(record, [](const auto& entry) { return entry.second.incarnations.empty(); });
+  if (record.empty()) co_return {};
   loop.runtime.ReachProbe("node.recording_stop");
-  // A record on the disk makes a start without etcd wait for more nodes, so none is left in vain.
-  CO_ASSIGN_OR_RETURN(auto node, co_await fetch_own_record());
-  record.replaced_revision = node.revision;
   StateFile file = OpenStopRecord(loop);
-  CO_RETURN_IF_ERROR(co_await file.Write(Encode(record)));
-  while (node.record.seed_endpoint == info.seed_endpoint) {
-    node.record.stop_id = record.id;
-    const auto revision = co_await SwapRecord(*loop.metadata, node.record, node.revision);
-    if (revision) co_return {};
-    if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
-    CO_ASSIGN_OR_RETURN(node, co_await fetch_own_record());
-  }
-  co_return MakeError(ErrorCode::kAlreadyExists, "another node has taken over the name");
-}
-
-// The claims of a node that has lost the peer's disk prove nothing.
-Task<Result<bool>> IsStopUnclaimed(NodeLoop& loop, const Member& peer, Revision replaced_revision) {
-  const ClusterView& view = *loop.cluster.view();
-  if (!view.nodes.contains(peer.node)) co_return false;
-  const NodeReports reports = co_await FetchNodeReports(
-      loop.runtime, {view.nodes.at(peer.node).record}, loop.GetNodeCredentials());
-  if (FindMemberReport(reports, peer) == nullptr) {
-    co_return MakeError(ErrorCode::kUnavailable, "the copy on {} is not open", peer.node);
-  }
-  co_return co_await CheckStopClaims(loop, peer.node, replaced_revision);
-}
-
-Task<> SetClosedCopyDetail(NodeLoop& loop, ShardId shard, std::string detail) {
-  co_await loop.CallOnLoop<Status>(kControlLoopIndex,
-                                   [shard, detail](NodeLoop& control_loop) -> Task<Status> {
-                                     control_loop.closed_copy_details[shard] = detail;
-                                     co_return {};
-                                   });
+  file.UseMaxFormatVersion();
+  co_return co_await file.Write(Encode(record));
 }
 
 }  // namespace
 
-Task<Result<StopRecord>> ReadStopRecord(NodeLoop& loop) {
+Task<bool> LoadStopRecord(NodeLoop& loop, const DataDirectoryContents& contents) {
   StateFile file = OpenStopRecord(loop);
-  CO_ASSIGN_OR_RETURN(const std::optional<std::string> bytes, co_await file.Read());
-  co_return bytes ? Decode<StopRecord>(*bytes) : StopRecord{};
+  const auto bytes = co_await file.Read();
+  if (bytes && !*bytes) co_return false;
+  const Result<StopRecord> record =
+      bytes ? DecodeStopRecord(file.format_version(), **bytes) : std::unexpected(bytes.error());
+  if (!record) {
+    LogInfo("the copies start as after a crash: {}", record.error());
+    co_return true;
+  }
+  for (const auto& [shard, identity] : contents.copies) {
+    const auto stop = record->find(identity.id);
+    if (stop != record->end()) loop.node.closed_copies.RecordStop(stop->second);
+  }
+  co_return true;
 }
 
 Task<> DeleteStopRecordOnceRegistered(NodeLoop& loop) {
@@ -100,77 +94,9 @@ Task<> DeleteStopRecordOnceRegistered(NodeLoop& loop) {
 }
 
 Task<> CloseCopiesAndRecordStop(NodeLoop& control_loop) {
-  if (!control_loop.node.is_registered || !control_loop.cluster.view()->IsFormatLevel5Enabled()) {
-    co_return;
-  }
   const Status status =
       co_await WithTimeout(control_loop.runtime, kRecordingTimeout, RecordStop(control_loop));
   if (!status) LogWarning("the copies will start as after a crash: {}", status.error());
-}
-
-std::optional<StoppedCopy> DescribeStoppedCopy(const CopyContext& context,
-                                               const Replicator& replicator) {
-  const ClusterView& view = *context.cluster.view();
-  const bool is_trusted =
-      replicator.GetStatus().has_caught_up_since_restart || context.promise_at_stop;
-  if (!is_trusted || context.store.failure() || context.store.state() != StoreState::kComplete ||
-      !view.shards.contains(context.shard)) {
-    return std::nullopt;
-  }
-  const ShardRecord& shard = view.shards.at(context.shard).record;
-  StoppedCopy copy{context.self.copy,
-                   context.store.log().durable_address(),
-                   std::max(replicator.epoch(), context.promise_at_stop.value_or(Epoch{})),
-                   {}};
-  std::ranges::copy_if(shard.members, std::back_inserter(copy.peers), [&](const Member& member) {
-    return member.node != context.self.node && HasRole(GetConfiguration(shard), member.copy) &&
-           !IsSuperseded(shard, member);
-  });
-  // The nodes of one host may be rolled back together.
-  const auto shares_host = [&](const Member& peer) { return ShareHost(view, peer, context.self); };
-  if (!std::ranges::all_of(copy.peers, shares_host)) std::erase_if(copy.peers, shares_host);
-  return copy.peers.empty() ? std::nullopt : std::optional(std::move(copy));
-}
-
-Task<> WaitUntilStartIsRecorded(NodeLoop& loop, ShardId shard, ResumedCopy copy) {
-  std::vector<Member>& peers = copy.state.peers;
-  bool has_waited = false;
-  while (!loop.node.is_registered && !peers.empty()) {
-    const Status reply = co_await ClaimLastStop(loop, peers.back().node);
-    if (reply) {
-      peers.pop_back();
-      continue;
-    }
-    has_waited = true;
-    co_await SetClosedCopyDetail(loop, shard,
-                                 fmt::format("after an orderly stop it needs etcd or node {}: {}",
-                                             peers.back().node, reply.error()));
-    co_await loop.runtime.Sleep(kPollInterval);
-  }
-  if (has_waited) co_await SetClosedCopyDetail(loop, shard, "recovering its data from disk");
-}
-
-Task<> ProveOrderlyStop(NodeLoop& loop, CopyContext& context, const Replicator& replicator,
-                        ResumedCopy copy) {
-  std::optional<bool> is_unclaimed;
-  const auto ask_peer = [&](size_t index) -> Task<Status> {
-    const Result<bool> reply =
-        co_await IsStopUnclaimed(loop, copy.state.peers[index], copy.replaced_revision);
-    if (reply) is_unclaimed = is_unclaimed.value_or(true) && *reply;
-    co_return {};
-  };
-  while (!is_unclaimed) {
-    co_await loop.runtime.Sleep(kProofInterval);
-    if (replicator.GetStatus().has_caught_up_since_restart) co_return;
-    if (!loop.node.is_registered) continue;
-    if (loop.node.removed_stop_id != copy.stop_id) co_return;
-    const size_t peer_count = copy.state.peers.size();
-    (void)co_await RunConcurrently(loop.runtime, peer_count, peer_count, ask_peer);
-  }
-  if (!*is_unclaimed) co_return;
-  LogInfo("{}: its disk has not been used since an orderly stop", context.GetName());
-  loop.runtime.ReachProbe("node.orderly_stop_proven");
-  context.promise_at_stop = copy.state.promised_epoch;
 }
 
 }  // namespace pinkv

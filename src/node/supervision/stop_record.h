@@ -1,49 +1,18 @@
-// Lets the copies of a node that has stopped in order resume as trusted, so that their shards need
-// no further copy to elect a primary. See journal/bug-138-two-restarted-copies.md.
-//
-// After its copies have closed, a node writes a random stop id to its disk, and then to its record
-// in etcd. A disk that has that id is current unless another process has run on it since.
-//
-// Invariants:
-//   - Before a copy takes part in its shard, on whatever disk, either the id is gone from etcd, or
-//     the nodes of all of the copy's peers have a claim by its process.
-//   - So a copy is trusted only if this process has removed the id from etcd, and one of those
-//     nodes has no claim by another process that may have followed the stop.
+// The file that lets the copies of a node that has stopped in order resume as trusted, so that
+// their shards need no further copy to elect a primary. See membership/stopped_copy.h.
 #pragma once
 
-#include <optional>
-#include <vector>
-
-#include "cluster/election/replicator.h"
 #include "node/loops/node_loop.h"
+#include "node/supervision/data_directory.h"
 
 namespace pinkv {
 
-struct StopRecord {
-  uint64_t id = 0;                 // 0 if the disk has no record.
-  Revision replaced_revision = 0;  // Of the node's record, before it got the id.
-  std::vector<StoppedCopy> copies;
-};
-
-// For the first opening of a copy in this process. A later one may have promised more.
-struct ResumedCopy {
-  uint64_t stop_id = 0;
-  Revision replaced_revision = 0;
-  StoppedCopy state;
-};
-
-Task<Result<StopRecord>> ReadStopRecord(NodeLoop& loop);
+// Adds the recorded stops of the copies in `contents` to NodeState::closed_copies. Returns whether
+// there is a file. An unreadable one records no stop.
+Task<bool> LoadStopRecord(NodeLoop& loop, const DataDirectoryContents& contents);
+// After a rollback of etcd, a leftover record could hide this process.
 Task<> DeleteStopRecordOnceRegistered(NodeLoop& loop);
-// Closes the copies of all loops, and records the trusted ones if etcd answers soon.
+// Closes the copies of all loops, and records those that are trusted or still could be.
 Task<> CloseCopiesAndRecordStop(NodeLoop& control_loop);
-
-// Nullopt unless the copy is trusted. It must answer no peer after this call.
-std::optional<StoppedCopy> DescribeStoppedCopy(const CopyContext& context,
-                                               const Replicator& replicator);
-// Returns once the copy may open.
-Task<> WaitUntilStartIsRecorded(NodeLoop& loop, ShardId shard, ResumedCopy copy);
-// Sets context.promise_at_stop if the disk is proven current before the copy has caught up.
-Task<> ProveOrderlyStop(NodeLoop& loop, CopyContext& context, const Replicator& replicator,
-                        ResumedCopy copy);
 
 }  // namespace pinkv

@@ -44,6 +44,10 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     LogDebug("simulator: {} reached {}", machine.host(), name);
     AddToTrace(name);
     if (&machine == &client_machine_) return;  // A backup or a restore.
+    const auto is_on_machine = [&](const SimulatedNode& node) {
+      return &node.machine() == &machine;
+    };
+    if (std::ranges::any_of(second_processes_, is_on_machine)) return;
     for (const ProbeObserver& observer : probe_observers_) observer(GetNode(machine.host()), name);
   });
 
@@ -81,6 +85,22 @@ SimulatedCluster::~SimulatedCluster() {
 void SimulatedCluster::UpgradeNode(SimulatedNode& node) {
   node.set_format_level(kFormatLevel);
   node.RequestShutdown();
+}
+
+SimulatedNode& SimulatedCluster::StartSecondProcess(const SimulatedNode& node,
+                                                    const DiskSnapshot& snapshot,
+                                                    bool takes_address) {
+  const std::string machine_name = fmt::format("{}-{}", node.name(), second_processes_.size());
+  NodeOptions options = node.options();
+  if (!takes_address) options.advertised_host = machine_name;
+  SimulatedNode& second = second_processes_.emplace_back(simulation_, metadata_, options,
+                                                         options_.loops_per_node, machine_name);
+  simulation_.network().AddAddress(options.advertised_host, options.port, machine_name);
+  second.disk().options() = options_.disk;
+  second.disk().RestoreSnapshot(snapshot);
+  second.set_restarts(false);
+  second.Start();
+  return second;
 }
 
 SimulatedNode& SimulatedCluster::GetNode(std::string_view name) {

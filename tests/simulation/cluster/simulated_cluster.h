@@ -59,6 +59,12 @@ class SimulatedCluster {
   // Begins a restart of `node` with the current format level.
   void UpgradeNode(SimulatedNode& node);
 
+  // Starts a snapshot of the disk of `node` on a new machine, under the same name, and leaves
+  // `node` as it is. With `takes_address`, the advertised host leads to the new machine; that needs
+  // ClusterOptions::host_count. The result is not among nodes(), and is not restarted.
+  SimulatedNode& StartSecondProcess(const SimulatedNode& node, const DiskSnapshot& snapshot,
+                                    bool takes_address);
+
   // SimulatedMetadata::RollBack, which GetView then shows too.
   void RollBackEtcd(const MetadataSnapshot& snapshot);
 
@@ -112,6 +118,7 @@ class SimulatedCluster {
   uint64_t trace_hash_ = 0;
   std::vector<ProbeObserver> probe_observers_;
   std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedNode> second_processes_;
 };
 
 }  // namespace pinkv

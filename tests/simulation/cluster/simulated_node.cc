@@ -7,12 +7,13 @@ namespace pinkv {
 constexpr Duration kRestartDelay = 200ms;
 
 SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedMetadata& metadata,
-                             NodeOptions options, size_t loop_count)
+                             NodeOptions options, size_t loop_count,
+                             const std::string& machine_name)
     : simulation_(simulation),
       metadata_(metadata),
       options_(std::move(options)),
       loop_count_(loop_count),
-      machine_(simulation.AddMachine(options_.name)),
+      machine_(simulation.AddMachine(machine_name.empty() ? options_.name : machine_name)),
       process_(machine_) {}
 
 Revision SimulatedNode::GetViewRevision() const {
@@ -72,7 +73,7 @@ ServedCopy* SimulatedNode::FindCopy(ShardId shard) const {
 
 Task<> SimulatedNode::RunProcess() {
   const Status status = co_await node_->Run();
-  LogInfo("simulator: {} exited{}", name(), status ? "" : ": " + status.error().message);
+  LogInfo("simulator: {} exited{}", machine_.host(), status ? "" : ": " + status.error().message);
   simulation_.clock().ScheduleAfter(0s, [this] {
     if (!is_running() || !process_.empty()) return;
     Crash();

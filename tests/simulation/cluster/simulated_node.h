@@ -14,9 +14,9 @@ namespace pinkv {
 
 class SimulatedNode {
  public:
-  // Adds a machine named options.name. Its `loop_count` event loops share one executor.
+  // Adds a machine, by default named options.name. Its `loop_count` event loops share one executor.
   SimulatedNode(Simulation& simulation, SimulatedMetadata& metadata, NodeOptions options,
-                size_t loop_count);
+                size_t loop_count, const std::string& machine_name = {});
 
   const NodeOptions& options() const { return options_; }
   // From the options, so that the checks share no mistake with the records or with ShareDomain.

@@ -265,6 +265,9 @@ TEST(ArchiveScenario, AdvancesWithoutEtcd) {
   // The choice of another uploader needs no etcd either.
   scenario.bucket().faults.blocked_hosts = {scenario.FindUploader().name()};
   scenario.Increment();
+  scenario.client.WaitUntilRestorable();
+  // The target cluster has a node of the same name.
+  scenario.bucket().faults.blocked_hosts.clear();
   scenario.ExpectEveryIncrementRestorable();
 }
 

@@ -2,86 +2,14 @@
 // faults that must not last.
 #include <gmock/gmock.h>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/outage_scenario.h"
 
 namespace pinkv {
 namespace {
 
 using testing::HasSubstr;
 
-constexpr ShardId kShard{0};
-
-// One shard. `primary`, `first` and `second` have its voters.
-class OutageScenario : public Scenario {
- public:
-  explicit OutageScenario(std::string_view name, uint32_t node_count = 3)
-      : Scenario(name, {.node_count = node_count, .shard_count = 1}) {
-    std::vector<SimulatedNode*> replicas;
-    for (const Member& member : GetShard(kShard).members) {
-      if (member.node != primary->name()) replicas.push_back(&GetNode(member.node));
-    }
-    first = replicas.at(0);
-    second = replicas.at(1);
-    EXPECT_TRUE(TryWrite("old"));
-    RunFor(2s);  // The nodes save the records.
-  }
-
-  // The reply of a serving primary, if there is one.
-  std::optional<std::string> CallServingPrimary(const std::vector<std::string>& command) {
-    for (SimulatedNode& node : nodes()) {
-      const ServedCopy* copy = node.FindCopy(kShard);
-      if (copy == nullptr || copy->replicator.role() != ServingRole::kPrimary) continue;
-      const auto reply = simulation().RunTask(
-          client_machine(),
-          WithTimeout(client_machine(), 2s,
-                      SendCommand(client_machine(),
-                                  GetShard(kShard).FindMember(copy->id)->GetClientEndpoint(),
-                                  {command.begin(), command.end()})));
-      if (reply && reply->starts_with('"')) return *reply;
-    }
-    return std::nullopt;
-  }
-  bool TryWrite(const std::string& value) {
-    return CallServingPrimary({"SET", "cart", value}).has_value();
-  }
-  // "unavailable" if no primary answers within `timeout`.
-  std::string WaitForValue(Duration timeout) {
-    for (const Duration end = GetElapsedTime() + timeout; GetElapsedTime() < end; RunFor(100ms)) {
-      if (const auto reply = CallServingPrimary({"GET", "cart"})) {
-        return reply->substr(1, reply->size() - 2);
-      }
-    }
-    return "unavailable";
-  }
-
-  void WaitUntilCaughtUp(SimulatedNode& node) {
-    WaitUntil(
-        "the copy has caught up",
-        [&] {
-          const ServedCopy* copy = node.FindCopy(kShard);
-          return copy != nullptr && copy->replicator.role() != ServingRole::kNone;
-        },
-        10s);
-  }
-
-  // As after SIGTERM, without the restart by the service manager.
-  void StopInOrder(const std::vector<SimulatedNode*>& stopped_nodes) {
-    for (SimulatedNode* node : stopped_nodes) {
-      node->set_restarts(false);
-      node->RequestShutdown();
-    }
-    WaitUntil("the nodes have stopped",
-              [&] { return std::ranges::none_of(stopped_nodes, &SimulatedNode::is_running); });
-  }
-
-  void LoseAllPower() {
-    for (SimulatedNode& node : nodes()) node.LosePower();
-  }
-
-  SimulatedNode* const primary = &GetPrimaryNode(kShard);
-  SimulatedNode* first = nullptr;
-  SimulatedNode* second = nullptr;
-};
+constexpr ShardId kShard = OutageScenario::kShard;
 
 TEST(OutageScenario, ReplicasRestartInTurnWithoutEtcd) {
   for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kShutdown}) {
@@ -104,7 +32,8 @@ TEST(OutageScenario, ReplicasRestartInTurnWithoutEtcd) {
 TEST(OutageScenario, NodeThatStoppedBeforeEtcdStartsWithoutIt) {
   OutageScenario scenario("stop before etcd");
   scenario.StopInOrder({scenario.first});
-  ASSERT_NE(scenario.GetView().nodes.at(scenario.first->name()).record.stop_id, 0);
+  ASSERT_EQ(scenario.GetProbeCount("node.recording_stop"), 1);
+  const uint64_t start_id = scenario.GetView().nodes.at(scenario.first->name()).record.start_id;
   scenario.metadata().SetAvailable(false);
   scenario.first->Start();
   scenario.WaitUntilCaughtUp(*scenario.first);
@@ -115,7 +44,10 @@ TEST(OutageScenario, NodeThatStoppedBeforeEtcdStartsWithoutIt) {
   scenario.second->Start();
   scenario.WaitUntil(
       "the node has registered",
-      [&] { return scenario.GetView().nodes.at(scenario.first->name()).record.stop_id == 0; }, 10s);
+      [&] {
+        return scenario.GetView().nodes.at(scenario.first->name()).record.start_id != start_id;
+      },
+      10s);
   scenario.WaitUntilSettled();
 }
 
@@ -320,8 +252,8 @@ TEST(OutageScenario, StartFromAnEarlierStopLeavesTheLastStopClaimed) {
   EXPECT_EQ(scenario.WaitForValue(20s), "new");
 }
 
-// Bug 373: such a start claims nothing, so the disk of that stop would still be trusted.
-TEST(OutageScenario, DiskFromBeforeTheRecordedStopWaitsForEtcd) {
+// Bug 373: that disk cannot name the stop, whose own disk must not be trusted afterwards.
+TEST(OutageScenario, StartFromBeforeTheRecordedStopOutdatesItsDisk) {
   OutageScenario scenario("snapshot before the stop");
   SimulatedNode& node = *scenario.first;
   node.LosePower();
@@ -334,17 +266,19 @@ TEST(OutageScenario, DiskFromBeforeTheRecordedStopWaitsForEtcd) {
   scenario.metadata().SetAvailable(false);
   node.disk().RestoreSnapshot(earlier_snapshot);
   node.Start();
-  scenario.RunFor(10s);
-  EXPECT_EQ(scenario.GetProbeCount("node.started_without_etcd"), 0);
+  scenario.WaitUntilCaughtUp(node);
   scenario.simulation().network().BlockLink(scenario.primary->name(), scenario.second->name());
-  const bool is_acknowledged = scenario.TryWrite("new");
+  ASSERT_TRUE(scenario.TryWrite("new"));
   scenario.primary->LosePower();
   node.LosePower();
 
   node.disk().RestoreSnapshot(last_snapshot);
   scenario.metadata().SetAvailable(true);
   node.Start();
-  EXPECT_EQ(scenario.WaitForValue(20s), is_acknowledged ? "new" : "old");
+  EXPECT_EQ(scenario.WaitForValue(20s), "unavailable");
+  scenario.simulation().network().HealLinks();
+  scenario.primary->Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "new");
 }
 
 // Bug 373: no other node knows of the stop, so the earlier disk starts, and cannot name that stop.
@@ -409,7 +343,131 @@ TEST(OutageScenario, ClaimOfAStartWithoutEtcdCoversNoLaterStop) {
   EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), proof_count + 2);
 }
 
-// Bug 389: every copy sends its node's claim, and repeats it after a timeout.
+// Bug 399: a write of the stopping process reaches etcd after the next start.
+TEST(OutageScenario, LateWriteOfAStopHidesNoStartWithoutEtcd) {
+  OutageScenario scenario("late write of a stop");
+  SimulatedNode& node = *scenario.first;
+  scenario.metadata().faults().late_write_probability = 1;
+  scenario.metadata().faults().max_late_write_delay = 8s;
+  scenario.StopInOrder({&node});
+  scenario.metadata().faults() = scenario.options().metadata;
+  const auto snapshot = node.disk().TakeSnapshot();
+  scenario.metadata().SetReachable(node.machine(), false);
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  scenario.RunFor(10s);
+  scenario.ExpectOldDiskIsDistrusted(node, snapshot, *scenario.second);
+}
+
+// Bug 400: the stopping node still takes `second` for a member, and so does `second` itself.
+TEST(OutageScenario, FormerMemberConfirmsNoStop) {
+  OutageScenario scenario("former member", /*node_count=*/4);
+  SimulatedNode& node = *scenario.first;
+  SimulatedNode& successor = scenario.FindSpareNode();
+  scenario.SubmitAdminCommand({"replace-node", scenario.second->name(), successor.name()});
+  scenario.metadata().SetReachable(node.machine(), false);
+  scenario.metadata().SetReachable(scenario.second->machine(), false);
+  scenario.WaitUntil("the copy is replaced", [&] {
+    return std::ranges::count(scenario.GetShard(kShard).members, scenario.second->name(),
+                              &Member::node) == 0;
+  });
+  scenario.RunFor(1s);
+  scenario.metadata().SetAvailable(false);
+  scenario.StopInOrder({&node});
+  const auto snapshot = node.disk().TakeSnapshot();
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  ASSERT_NE(scenario.second->FindCopy(kShard), nullptr);
+  // Only the former member could answer in time.
+  scenario.simulation().network().SetLinkDelay(node.name(), successor.name(), 400ms);
+  scenario.ExpectOldDiskIsDistrusted(node, snapshot, successor);
+}
+
+// Bug 445: the process in between has no peer, and so cannot finish its proof.
+TEST(OutageScenario, OrderlyStopsInARowKeepTheTrust) {
+  for (const bool has_etcd : {false, true}) {
+    OutageScenario scenario(fmt::format("stops in a row, etcd {}", has_etcd));
+    ASSERT_TRUE(scenario.TryWrite("new"));
+    scenario.metadata().SetAvailable(false);
+    scenario.second->LosePower();
+    scenario.StopInOrder({scenario.primary, scenario.first});
+    scenario.metadata().SetAvailable(has_etcd);
+    for (const Duration run_time : {3s, 0s, 3s}) {
+      scenario.first->Start();
+      scenario.RunFor(run_time);
+      scenario.StopInOrder({scenario.first});
+    }
+    scenario.metadata().SetAvailable(true);
+    scenario.first->Start();
+    scenario.primary->Start();
+    EXPECT_EQ(scenario.WaitForValue(10s), "new");
+    EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), 2);
+  }
+}
+
+TEST(OutageScenario, SecondOrderlyStopHidesNoStartWithoutEtcd) {
+  OutageScenario scenario("second stop of an old disk");
+  SimulatedNode& node = *scenario.first;
+  scenario.StopInOrder({&node});
+  const auto snapshot = node.disk().TakeSnapshot();
+  scenario.metadata().SetAvailable(false);
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  scenario.second->Crash();
+  ASSERT_TRUE(scenario.TryWrite("new"));
+  scenario.LoseAllPower();
+  node.disk().RestoreSnapshot(snapshot);
+  scenario.metadata().SetAvailable(true);
+  node.Start();
+  scenario.RunFor(3s);
+  scenario.StopInOrder({&node});
+  node.Start();
+  scenario.second->Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "unavailable");
+  EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), 0);
+  scenario.primary->Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "new");
+}
+
+// Bug 502.
+TEST(OutageScenario, OrderlyStopNeedsNoEtcd) {
+  OutageScenario scenario("stop without etcd");
+  scenario.metadata().SetAvailable(false);
+  scenario.StopInOrder({scenario.first});
+  scenario.second->LosePower();
+  scenario.metadata().SetAvailable(true);
+  scenario.first->Start();
+  EXPECT_EQ(scenario.WaitForValue(10s), "old");
+  EXPECT_TRUE(scenario.TryWrite("new"));
+}
+
+TEST(OutageScenario, MemberWithDamagedIncarnationsConfirmsNoStop) {
+  OutageScenario scenario("damaged incarnations");
+  SimulatedNode& node = *scenario.first;
+  scenario.StopInOrder({&node});
+  const auto snapshot = node.disk().TakeSnapshot();
+  scenario.metadata().SetAvailable(false);
+  node.Start();
+  scenario.WaitUntilCaughtUp(node);
+  const std::string directory =
+      scenario.second->FindCopy(kShard)->store.context().files.directory();
+  scenario.second->Crash();
+  ASSERT_TRUE(scenario.TryWrite("new"));
+  scenario.LoseAllPower();
+  scenario.second->FlipBit(directory + "/incarnations", /*offset=*/30, /*bit_index=*/0);
+  node.disk().RestoreSnapshot(snapshot);
+  scenario.metadata().SetAvailable(true);
+  // The first start rewrites the file.
+  scenario.second->Start();
+  scenario.RunFor(1s);
+  scenario.second->Crash();
+  scenario.second->Start();
+  node.Start();
+  EXPECT_EQ(scenario.WaitForValue(20s), "unavailable");
+  EXPECT_EQ(scenario.GetProbeCount("node.orderly_stop_proven"), 0);
+}
+
+// Bug 389: every copy asks its members to store its start, and repeats that after a timeout.
 TEST(OutageScenario, NodeWithManyCopiesStartsWithoutEtcdBesideSlowDisks) {
   Scenario scenario("many claims", {.node_count = 3, .shard_count = 48});
   scenario.RunFor(2s);  // The nodes save the records.

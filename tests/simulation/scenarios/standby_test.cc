@@ -307,6 +307,7 @@ TEST(StandbyScenario, ExpiresOnlyWhatTheSourceHas) {
   regions.source().bucket().faults.is_down = false;
   regions.ExpectEqualKeys();
   EXPECT_EQ(regions.standby().CallPrimary({"EXISTS", renewed, expired}), "1");
+  regions.RunFor(1s);  // The shards without these keys end their own retry delays.
   EXPECT_THAT(regions.standby().RunAdminCommand({"status"}), Not(HasSubstr("standby_lagging")));
 }
 
