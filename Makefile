@@ -87,7 +87,7 @@ compatibility-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_6_SERVER) $(R
 	  $(PYTHON) $(PYTEST) -k 'conda or test_stock_clients'
 
 # The known issues, as expected failures. They skip without root.
-known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_8_SERVER)
+known-bug-test: all $(NODE_MODULES) $(CONDA)/installed $(REDIS_7_SERVER) $(REDIS_8_SERVER)
 	tools/install-packages test faults
 	cmake --build build/$(PRESET) --target simulation_test
 	PINKV_BUILD_DIR=build/$(PRESET) REDIS_8_SERVER=$(CURDIR)/$(REDIS_8_SERVER) \
