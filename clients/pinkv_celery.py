@@ -171,11 +171,20 @@ class Channel(redis_transport.Channel):
     def _brpop_read(self, **options: Any) -> Any:
         try:
             return super()._brpop_read(**options)
+        except redis.ConnectionError as error:
+            if not self._closing:
+                raise
+            # Otherwise the close would end before it has returned the worker's jobs.
+            raise Empty from error
         except redis.ResponseError as error:
             if not is_lasting_overload(error):
                 raise
             # The server has delayed this refusal, which limits the rate of the next polls.
             raise Empty from error
+
+    def _has_queue(self, queue: str, **_: Any) -> bool:
+        # Kombu sends EXISTS without the key prefix, and so for another slot.
+        return bool(self._size(queue))
 
     def _restore(self, message: Any, leftmost: bool = False) -> None:
         if self.ack_emulation:

@@ -96,6 +96,11 @@ that false aborts would be rare everywhere was wrong. A shorter lifetime would b
 would let a slow client overwrite data silently, so the error stays, and docs/clients.md says how to
 avoid it. Six runs also counted the 5 s before their move, and had no abort.
 
+After bugs [406](bug-406-refused-block-loses-its-watch.md) and
+[452](bug-452-watch-conflict-aborts-plain-blocks.md), the last row had 42 aborts after failovers and 1,746
+after a migration, and none before either (one run each, on a busy machine). That is within the earlier
+range: those fixes do not concern a watch that is open at a move.
+
 The first migration runs were useless, on version 0.4 too: redis-py sleeps once for each redirected
 slot. The script now refreshes its slot map.
 

@@ -39,4 +39,5 @@ the same effect.
 completed a record. So the timer no longer relies on the connection having seen the input. A stall also
 used to count toward the second after which a pipeline ends, and now counts as 100 ms at most.
 
-**Test.** `test_part_of_a_tls_record_is_no_pause_of_its_sender` sends a record byte by byte.
+**Test.** `test_part_of_a_tls_record_is_no_pause_of_its_sender` sends a record byte by byte. The trial
+with the stopped node now holds in 3 of 3 runs. `PipelineStallTest` covers the stall.

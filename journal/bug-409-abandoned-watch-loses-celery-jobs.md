@@ -19,7 +19,11 @@ disconnects, so no copy learns that it has given the watch up. ioredis sends the
 its block. After a failover, the former primary does answer EXEC with null and could tell its
 successor. But another worker's block can arrive first, and one abort loses one job.
 
+So an application that keeps its copy of the earlier transport still loses jobs: 12 of 1,000 in one of two
+runs on the fixed server.
+
 **Cost.** A worker that cannot record its job, as on a full disk, waits and logs the cause. Stock Kombu
 would pop and drop the whole queue.
 
-**Test.** `test_celery_keeps_a_job_that_it_cannot_record_and_restores_jobs_without_watch`.
+**Tests.** `test_celery_keeps_a_job_that_it_cannot_record_and_restores_jobs_without_watch`, and the tester's
+workload in `tests/known_bugs/cases/celery_loses_jobs.py`.

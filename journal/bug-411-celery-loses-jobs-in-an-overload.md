@@ -20,7 +20,12 @@ Reading Kombu showed two more faults. It swallows an error of the lookup of a jo
 removes the job without having pushed it; the script pushes first. And its connection class rejects the
 keyword arguments with which redis-py 7 disconnects after a failed connect.
 
+A trial with a failover showed another two. Kombu sends EXISTS without the key prefix, so the size of a queue
+was redirected forever. And a redirect of the last BRPOP ended a close before it had returned its jobs, which
+then waited for the visibility timeout.
+
 **What remains.** Celery pops with BRPOP alone, so a crash of the primary before the reply, or of the
 worker before the record, loses that job.
 
-**Test.** `test_no_job_is_lost_in_an_overload[celery]`.
+**Tests.** `celery_loses_jobs.py --event overload`, `test_no_job_is_lost_in_an_overload[celery]` and
+`test_celery_transport_returns_its_job_over_tls_after_a_failover`.

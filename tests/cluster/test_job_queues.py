@@ -1,5 +1,6 @@
 """Queue libraries deliver everything that they have accepted, while their slot moves."""
 
+import importlib
 import json
 import os
 import signal
@@ -12,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import compute_slot, wait_until
+from harness.credentials import Credentials
 
 CLIENT_DIRECTORY = Path(__file__).parent / "queue_clients"
 HASH_TAG = "{jobs}"
@@ -135,6 +137,35 @@ def test_celery_keeps_a_job_that_it_cannot_record_and_restores_jobs_without_watc
                 )
                 connection.execute_command("DEL", index_key)
             queue.wait_until_drained()
+
+
+@pytest.mark.conda
+def test_celery_transport_returns_its_job_over_tls_after_a_failover(
+    start_cluster, tmp_path, monkeypatch
+):
+    kombu = importlib.import_module("kombu")
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "clients")
+    credentials = Credentials(tmp_path)
+    monkeypatch.setenv("PINKV_TLS_CA_FILE", str(credentials.ca_file))
+    monkeypatch.setenv("PINKV_ADMIN_PASSWORD", credentials.secrets["admin-password"])
+    cluster = start_cluster(**credentials.get_tls_settings(), **credentials.get_secret_settings())
+    connect = partial(
+        kombu.Connection,
+        f"redis://:{credentials.secrets['password']}@{cluster.get_seeds()[0]}",
+        transport="pinkv_celery:Transport",
+        transport_options={"polling_interval": 60},
+        ssl={"ssl_ca_certs": str(credentials.ca_file)},
+    )
+    with connect() as connection:
+        queue = connection.SimpleQueue("queue")
+        queue.put("job")
+        assert queue.get(timeout=60).payload == "job"
+        # It leaves a BRPOP, which the failover redirects.
+        with pytest.raises(queue.Empty):
+            queue.get(timeout=0.1)
+        cluster.run_admin_command("failover", "--shard", cluster.find_shard(SLOT), "--wait")
+    with connect() as connection:
+        assert connection.SimpleQueue("queue").qsize() == 1
 
 
 @pytest.mark.parametrize(
