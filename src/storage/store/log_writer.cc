@@ -117,7 +117,8 @@ LogAddress LogWriter::AddWrites(SlotId slot, WriteSet& writes) {
   overlay_.AddWrites(slot, writes);
   pending_end_ = pending_end_ + byte_count;
   for (const KeyWrite& write : writes.key_writes()) {
-    if (write.info && write.info->expiry != kNoExpiry) expiring_records_end_ = pending_end_;
+    if (write.info && write.info->GetNextDeadline() != kNoExpiry)
+      expiring_records_end_ = pending_end_;
   }
   if (overlay_.GetNewestRecords().size() >= kMaxOpenBatchBytes) SealBatch();
   return pending_end_;

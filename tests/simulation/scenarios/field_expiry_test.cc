@@ -86,6 +86,28 @@ TEST(FieldExpiryScenario, ReplicaDoesNotReportAFieldAsExpiredThatAScriptThenRene
   EXPECT_EQ(renewal.TakeResult().value(), "[1]");
 }
 
+TEST(FieldExpiryScenario, ReadIndexCoversTheTimeWhileTheFirstDeadlineIsUncommitted) {
+  Scenario scenario("an uncommitted field deadline", {.node_count = 3, .shard_count = 1});
+  const std::string key = scenario.MakeKey("cart");
+  ASSERT_EQ(scenario.CallPrimary({"HSET", key, "permanent", "1", "temporary", "1"}), "2");
+  SimulatedNode& primary = scenario.GetPrimaryNode(scenario.GetOwner());
+  Store& store = primary.FindCopy(scenario.GetOwner())->store;
+  ASSERT_EQ(store.GetStatistics().expiring_key_count, 0);
+  for (SimulatedNode& node : scenario.nodes()) {
+    if (&node != &primary) scenario.InjectFault(FaultKind::kDiskStall, node, 2s);
+  }
+  const ShardRecord& shard = scenario.GetShard(scenario.GetOwner());
+  const SpawnedTask write(
+      scenario.client_machine(),
+      SendCommand(scenario.client_machine(), shard.FindMember(shard.primary)->GetClientEndpoint(),
+                  {"HPEXPIRE", key, "100", "FIELDS", "1", "temporary"}));
+  scenario.RunFor(300ms);
+  const LogAddress write_end = store.GetPendingEnd();
+  ASSERT_LT(store.applied().address, write_end);
+  // A replica that reads at this address has a time past the deadline.
+  EXPECT_GT(store.RefreshLoggedTime().value(), write_end);
+}
+
 TEST(FieldExpiryScenario, HashEndsWithItsLastFieldAndKeepsItsOwnDeadline) {
   for (const int field_count : kFieldCounts) {
     FieldExpiryScenario scenario("the last field", field_count);
