@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "runtime/async/combinators.h"
 #include "server/commands/errors.h"
 #include "server/scripting/lua_interpreter.h"
 
@@ -17,6 +19,37 @@ constexpr size_t kParsedBytesPerStep = 32 * kKiB;
 constexpr size_t kHashedKeyBytesPerStep = 64 * kKiB;
 // Of the ReplyParser.
 constexpr size_t kParsedBytesPerElement = 40;
+
+// The elapsed time of a script, without the pauses of its process.
+class ScriptTimer {
+ public:
+  explicit ScriptTimer(Runtime& runtime) : runtime_(runtime), update_time_(runtime.Now()) {}
+
+  Duration UpdateElapsedTime() {
+    const MonotonicTime now = runtime_.Now();
+    elapsed_time_ += std::min<Duration>(now - std::exchange(update_time_, now), kMaxStepDuration);
+    return elapsed_time_;
+  }
+
+  // Counts the wait for a permit, which has no steps of its own.
+  Task<Semaphore::Permit> AcquirePermit(Semaphore& permits) {
+    const auto update_periodically = [this]() -> Task<Semaphore::Permit> {
+      while (true) {
+        co_await runtime_.Sleep(kMaxStepDuration / 2);
+        UpdateElapsedTime();
+      }
+    };
+    co_return co_await Race(runtime_, permits.Acquire(), update_periodically());
+  }
+
+ private:
+  // A running script is checked far more often, so a longer step is a pause or a stalled disk.
+  static constexpr Duration kMaxStepDuration = 1s;
+
+  Runtime& runtime_;
+  MonotonicTime update_time_;
+  Duration elapsed_time_{};
+};
 
 Task<> FinishClosing(Runtime& runtime, std::unique_ptr<LuaInterpreter> interpreter) {
   while (!interpreter->ContinueClosing()) co_await runtime.Yield();
@@ -63,8 +96,10 @@ Task<Status> ScriptEngine::Execute(const Script& script, ScriptContext context) 
 
 Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* context) {
   using enum LuaInterpreter::Event;
-  const MonotonicTime deadline = runtime_.Now() + kScriptTimeout;
-  const Semaphore::Permit permit = co_await interpreter_permits_.Acquire();
+  ScriptTimer timer(runtime_);
+  const Semaphore::Permit permit =
+      co_await (running_count_ < kMaxInterpreterCount ? interpreter_permits_.Acquire()
+                                                      : timer.AcquirePermit(interpreter_permits_));
   const uint64_t initial_kill_count = kill_count_;
   ++running_count_;
   std::unique_ptr<LuaInterpreter> interpreter = AcquireInterpreter();
@@ -76,7 +111,7 @@ Task<Status> ScriptEngine::RunToCompletion(ScriptRun& run, const ScriptContext* 
     if (kill_count_ != initial_kill_count) {
       return MakeError(ErrorCode::kAborted, "Script killed by user with SCRIPT KILL");
     }
-    if (runtime_.Now() < deadline) return {};
+    if (timer.UpdateElapsedTime() < kScriptTimeout) return {};
     return MakeError(ErrorCode::kLimitExceeded, "script exceeds the time limit of {} s",
                      kScriptTimeout / 1s);
   };

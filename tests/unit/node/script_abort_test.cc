@@ -52,6 +52,24 @@ TEST_F(ScriptAbortTest, TimeLimitEndsTheLastCall) {
   EXPECT_EQ(client.Call("EXISTS b {b}union"), "0");
 }
 
+TEST_F(ScriptAbortTest, PauseDoesNotCountAgainstTheTimeLimit) {
+  TestClient client = StartScript();
+  for (const auto& [host, machine] : node_machines_) machine->Pause(/*stop_clock=*/false);
+  simulation_.RunFor(2 * kScriptTimeout);
+  for (const auto& [host, machine] : node_machines_) machine->Resume();
+  EXPECT_THAT(client.Receive(), testing::AnyOf("5000", testing::StartsWith("MOVED")));
+}
+
+TEST_F(ScriptAbortTest, PauseBeyondAFailoverRedirectsTheScript) {
+  SimulatedMachine& machine = *node_machines_.at(GetPrimary().host);
+  TestClient client = StartScript();
+  machine.Pause(/*stop_clock=*/false);
+  simulation_.RunFor(2 * kScriptTimeout);
+  machine.Resume();
+  EXPECT_THAT(client.Receive(), testing::StartsWith("MOVED"));
+  EXPECT_EQ(Connect(GetPrimary()).Call("EXISTS b {b}union"), "0");
+}
+
 TEST_F(ScriptAbortTest, FailoverAbortsTheReadsThatBlockTheReplicasLog) {
   const ShardRecord shard = GetShard(0);
   const Endpoint primary = GetPrimary();
