@@ -212,6 +212,10 @@ Status Collection::Write(const std::optional<CollectionMember>& current, Collect
   updated.score = RemoveNegativeZero(updated.score);
   has_deadlines_ |= updated.expiry != kNoExpiry;
   if (is_indexed()) {
+    if (updated.expiry != kNoExpiry) {
+      RETURN_IF_ERROR(
+          CheckNewDeadline(updated.name, current ? current->expiry : kNoExpiry, updated.expiry));
+    }
     WriteIndexed(current, updated);
     return {};
   }

@@ -112,6 +112,8 @@ class Collection {
   Task<Status> OpenWithDeadlines(bool may_leave_due_fields);
   Task<Status> RemoveDueFields(bool may_leave_due_fields);
   Task<Result<UnixMillis>> FindIndexedDeadline(std::string_view name);
+  // Fails with kDataLoss if no scan of the indexed deadlines could find the new one.
+  Status CheckNewDeadline(std::string_view name, UnixMillis old_deadline, UnixMillis new_deadline);
   void WriteIndexedDeadline(std::string_view name, UnixMillis old_deadline,
                             UnixMillis new_deadline);
   Task<Result<DeadlineBounds>> ComputeDeadlineBounds();

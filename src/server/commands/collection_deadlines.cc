@@ -97,6 +97,7 @@ Task<Status> Collection::SetKeyDeadline(UnixMillis deadline) {
 Status Collection::SetFieldDeadline(const CollectionMember& current, UnixMillis deadline) {
   if (is_indexed()) {
     if (current.expiry == kNoExpiry && deadline == kNoExpiry) return {};
+    RETURN_IF_ERROR(CheckNewDeadline(current.name, current.expiry, deadline));
     transaction_.DescribeNextWrite(AnnotationKind::kFieldDeadline, deadline, current.value);
     WriteIndexedDeadline(current.name, current.expiry, deadline);
     return {};
@@ -104,6 +105,13 @@ Status Collection::SetFieldDeadline(const CollectionMember& current, UnixMillis 
   // It points into the inline value.
   const std::string value(current.value);
   return Write(current, {.name = current.name, .value = value, .expiry = deadline});
+}
+
+Status Collection::CheckNewDeadline(std::string_view name, UnixMillis old_deadline,
+                                    UnixMillis new_deadline) {
+  if (new_deadline == kNoExpiry || new_deadline == old_deadline) return {};
+  return KeySpaceView(transaction_, index_key_, KeySpaceId::kByDeadline)
+      .CheckInsertion(range::DeadlineKey(new_deadline, name).view());
 }
 
 void Collection::WriteIndexedDeadline(std::string_view name, UnixMillis old_deadline,

@@ -29,13 +29,9 @@ Task<Result<uint64_t>> RemovePrefix(CommandContext& context, KeySpaceView space,
 
 Status CheckStreamNameSize(std::string_view name) {
   if (name.size() <= kMaxMemberNameBytes) return {};
-  return MakeUserError(
-      fmt::format("ERR group or consumer name of {} bytes exceeds the limit of {} bytes",
-                  name.size(), kMaxMemberNameBytes));
-}
-
-UnixMillis GetDisplayTime(const Transaction& transaction) {
-  return transaction.FindStartTime().value_or(transaction.runtime().GetUnixTime());
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "group or consumer name of {} bytes exceeds the limit of {} bytes", name.size(),
+                   kMaxMemberNameBytes);
 }
 
 int64_t ComputeIdleTime(UnixMillis now, UnixMillis since) {
@@ -202,16 +198,21 @@ Task<Result<std::optional<Delivery>>> ConsumerGroup::FindDelivery(StreamId id) c
   co_return Decode<Delivery>(*value);
 }
 
-void ConsumerGroup::WriteDelivery(StreamId id, const std::optional<Delivery>& current,
-                                  const Delivery& updated) {
+Status ConsumerGroup::WriteDelivery(StreamId id, const std::optional<Delivery>& current,
+                                    const Delivery& updated) {
+  KeySpaceView pending = stream_->GetSpace(StreamSpace::kPending);
+  const std::string key = EncodeStreamKey(id, prefix_);
+  if (!current) RETURN_IF_ERROR(pending.CheckInsertion(key));
   DescribeName();
-  stream_->GetSpace(StreamSpace::kPending)
-      .Write(EncodeStreamKey(id, prefix_), current.has_value(), Encode(updated));
+  pending.Write(key, current.has_value(), Encode(updated));
   if (id > state_.max_pending_id) EditState().max_pending_id = id;
-  if (current && current->consumer_number == updated.consumer_number) return;
+  if (current && current->consumer_number == updated.consumer_number) return {};
   KeySpaceView index = stream_->GetSpace(StreamSpace::kPendingByConsumer);
+  const std::string index_key = EncodeStreamKey(id, MakeIndexPrefix(updated.consumer_number));
+  RETURN_IF_ERROR(index.CheckInsertion(index_key));
   if (current) index.Remove(EncodeStreamKey(id, MakeIndexPrefix(current->consumer_number)));
-  index.Insert(EncodeStreamKey(id, MakeIndexPrefix(updated.consumer_number)));
+  index.Insert(index_key);
+  return {};
 }
 
 void ConsumerGroup::RemoveDelivery(StreamId id, const Delivery& current) {

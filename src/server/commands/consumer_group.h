@@ -52,12 +52,9 @@ struct PendingEntry {
   Delivery delivery;
 };
 
-// Fails with a user error if the name of a group or consumer exceeds kMaxMemberNameBytes.
+// Fails with kLimitExceeded if the name of a group or consumer exceeds kMaxMemberNameBytes.
 Status CheckStreamNameSize(std::string_view name);
 
-// The time from which a read computes idle times. It is only displayed or compared, so a replica
-// that lacks the shard's time uses its own clock.
-UnixMillis GetDisplayTime(const Transaction& transaction);
 // Not negative, although the shard's time can go back.
 int64_t ComputeIdleTime(UnixMillis now, UnixMillis since);
 
@@ -99,8 +96,9 @@ class ConsumerGroup {
   // ---- Pending entries. A null `consumer` stands for all consumers.
 
   Task<Result<std::optional<Delivery>>> FindDelivery(StreamId id) const;
-  // `current` is the result of FindDelivery.
-  void WriteDelivery(StreamId id, const std::optional<Delivery>& current, const Delivery& updated);
+  // `current` is the result of FindDelivery. Fails with kDataLoss inside a lost interval.
+  Status WriteDelivery(StreamId id, const std::optional<Delivery>& current,
+                       const Delivery& updated);
   void RemoveDelivery(StreamId id, const Delivery& current);
   Task<Result<uint64_t>> CountPending(const Consumer* consumer) const;
   // Returns the lowest pending entries of `ids`: at most `max_count`, and a bounded number. Drops

@@ -78,6 +78,10 @@ Task<Status> KeySpaceView::ReadBatch(RankRange& range, MemberList& batch) const 
   co_return batch.CheckSize();
 }
 
+Status KeySpaceView::CheckInsertion(std::string_view key) const {
+  return transaction_.range_index().CheckOutsideLosses(space_, key);
+}
+
 void KeySpaceView::Insert(std::string_view key, std::string_view value) {
   Write(key, /*exists=*/false, value);
 }

@@ -59,6 +59,9 @@ class KeySpaceView {
   // their keys as names, and drops their ranks from `range`.
   Task<Status> ReadBatch(RankRange& range, MemberList& batch) const;
 
+  // Precedes an insertion that follows no lookup of `key`. Fails with kDataLoss inside a lost
+  // interval, where no scan could read the key.
+  Status CheckInsertion(std::string_view key) const;
   // Insert requires that `key` is absent, and Update and Remove that it is present.
   void Insert(std::string_view key, std::string_view value = {});
   void Update(std::string_view key, std::string_view value);

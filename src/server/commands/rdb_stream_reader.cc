@@ -84,16 +84,16 @@ class StreamDecoder {
   Status CountDecodedBytes(uint64_t byte_count) {
     decoded_bytes_ += byte_count;
     if (decoded_bytes_ <= kMaxDecodedBytes) return {};
-    return MakeUserError(fmt::format(
-        "ERR DUMP payload has a stream that exceeds the limit of {} bytes", kMaxDecodedBytes));
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "DUMP payload has a stream that exceeds the limit of {} bytes",
+                     kMaxDecodedBytes);
   }
 
   Status AddEntry(StreamId id) {
     if (id <= extent_.metadata.last_id) return MakeFormatError();
     if (extent_.length++ == 0) extent_.first_id = id;
     extent_.metadata.last_id = id;
-    if (target_ != nullptr) target_->Append({id, fields_});
-    return {};
+    return target_ != nullptr ? target_->Append({id, fields_}) : Status();
   }
 
   Status DecodeMetadata() {
@@ -198,9 +198,9 @@ class StreamDecoder {
       is_assigned_[entry - pending_.begin()] = true;
       CO_RETURN_IF_ERROR(CountDecodedBytes(name.size()));
       if (group_) {
-        group_->WriteDelivery(
+        CO_RETURN_IF_ERROR(group_->WriteDelivery(
             id, std::nullopt,
-            {consumer.state.number, consumer.name, entry->delivery_time, entry->delivery_count});
+            {consumer.state.number, consumer.name, entry->delivery_time, entry->delivery_count}));
       }
       CO_RETURN_IF_ERROR(co_await FinishItem(CountIterations(name)));
     }

@@ -15,8 +15,8 @@ constexpr std::string_view kMetadataKey = "m";
 
 Status CheckStreamEntrySize(uint64_t field_bytes) {
   if (field_bytes <= kMaxValueBytes) return {};
-  return MakeUserError(
-      fmt::format("ERR stream entry exceeds the limit of {} bytes", kMaxValueBytes));
+  return MakeError(ErrorCode::kLimitExceeded, "stream entry exceeds the limit of {} bytes",
+                   kMaxValueBytes);
 }
 
 void WriteStreamEntry(ReplyWriter& reply, const StreamEntry& entry) {
@@ -127,12 +127,16 @@ Task<Result<StreamId>> Stream::ReadEdgeId(Direction direction) const {
   co_return id;
 }
 
-void Stream::Append(const StreamEntry& entry) {
-  GetSpace(StreamSpace::kEntries).Insert(EncodeStreamKey(entry.id), entry.fields);
+Status Stream::Append(const StreamEntry& entry) {
+  KeySpaceView entries = GetSpace(StreamSpace::kEntries);
+  const std::string key = EncodeStreamKey(entry.id);
+  RETURN_IF_ERROR(entries.CheckInsertion(key));
+  entries.Insert(key, entry.fields);
   StreamMetadata& metadata = EditMetadata();
   metadata.last_id = entry.id;
   metadata.last_entry_bytes = entry.fields.size();
   ++metadata.added_count;
+  return {};
 }
 
 void Stream::Remove(StreamId id) {

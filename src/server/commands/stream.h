@@ -50,7 +50,7 @@ struct StreamEntry {
   std::string_view fields;
 };
 
-// Fails with a user error if the encoded fields exceed kMaxValueBytes.
+// Fails with kLimitExceeded if the encoded fields exceed kMaxValueBytes.
 Status CheckStreamEntrySize(uint64_t field_bytes);
 // The reply for one entry.
 void WriteStreamEntry(ReplyWriter& reply, const StreamEntry& entry);
@@ -115,8 +115,8 @@ class Stream {
   // The ID with which a scan in `direction` starts, or kMinStreamId if there is no entry.
   Task<Result<StreamId>> ReadEdgeId(Direction direction) const;
 
-  // Requires an ID above the last one.
-  void Append(const StreamEntry& entry);
+  // Requires an ID above the last one. Fails with kDataLoss if that is in a lost interval.
+  Status Append(const StreamEntry& entry);
   // Requires an entry with that ID.
   void Remove(StreamId id);
 

@@ -188,7 +188,7 @@ Task<Status> HandleAdd(CommandContext& context) {
   CO_ASSIGN_OR_RETURN(const StreamId id,
                       ChooseId(context.transaction, options.id, stream.metadata().last_id));
   CO_ASSIGN_OR_RETURN(const std::string fields, co_await EncodeFields(context, options.fields));
-  stream.Append({id, fields});
+  CO_RETURN_IF_ERROR(stream.Append({id, fields}));
   stream.Save();
   WriteStreamId(context.reply, id);
   if (!options.trim.has_strategy()) co_return {};

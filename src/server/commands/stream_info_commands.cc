@@ -178,7 +178,7 @@ Task<Status> HandleConsumerInfo(CommandContext& context) {
   CO_RETURN_IF_ERROR(co_await OpenStream(stream));
   CO_ASSIGN_OR_RETURN(const auto group, co_await ConsumerGroup::Find(stream, context.arguments[3]));
   if (!group) co_return MakeNoSuchGroupError(context.arguments[2], context.arguments[3]);
-  const UnixMillis now = GetDisplayTime(context.transaction);
+  const UnixMillis now = context.transaction.ReadDisplayTime();
   CO_ASSIGN_OR_RETURN(KeySelection selection, co_await group->SelectConsumers());
   reply.WriteArrayHeader(selection.ranks.size());
   while (selection.ranks.size() > 0) {

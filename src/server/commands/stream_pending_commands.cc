@@ -103,7 +103,7 @@ Task<Status> WritePendingEntries(CommandContext& context, const ConsumerGroup& g
   if (query.consumer_name) {
     CO_ASSIGN_OR_RETURN(consumer, co_await group.FindConsumer(*query.consumer_name));
   }
-  const UnixMillis now = GetDisplayTime(context.transaction);
+  const UnixMillis now = context.transaction.ReadDisplayTime();
   DeferredArray array(context);
   while (array.size() < query.max_count) {
     // With a filter, the batch that completes the reply has an unknown size.
@@ -181,9 +181,10 @@ class ClaimWriter {
       co_return Outcome::kSkipped;
     }
     const uint64_t next_count = (current ? current->count : 1) + !options_.returns_only_ids;
-    group_.WriteDelivery(id, current,
-                         {consumer_.state.number, consumer_.name, options_.delivery_time,
-                          options_.delivery_count.value_or(next_count)});
+    CO_RETURN_IF_ERROR(
+        group_.WriteDelivery(id, current,
+                             {consumer_.state.number, consumer_.name, options_.delivery_time,
+                              options_.delivery_count.value_or(next_count)}));
     consumer_.state.active_time = now;
     array_.CountElement();
     fields && !options_.returns_only_ids ? WriteStreamEntry(context_.reply, {id, *fields})

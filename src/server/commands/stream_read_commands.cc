@@ -273,7 +273,7 @@ class GroupReader {
       if (id <= group_->state().max_pending_id) {
         CO_ASSIGN_OR_RETURN(current, co_await group_->FindDelivery(id));
       }
-      group_->WriteDelivery(id, current, delivery);
+      CO_RETURN_IF_ERROR(group_->WriteDelivery(id, current, delivery));
     }
     consumer_.state.active_time = delivery.time;
     co_return {};
@@ -293,7 +293,7 @@ class GroupReader {
           WriteStreamEntry(reply, {id, *fields});
           delivery.time = context_.transaction.now();
           ++delivery.count;
-          group_->WriteDelivery(id, delivery, delivery);
+          CO_RETURN_IF_ERROR(group_->WriteDelivery(id, delivery, delivery));
         } else {
           reply.WriteArrayHeader(2);
           WriteStreamId(reply, id);

@@ -103,6 +103,10 @@ class RangeIndex {
   // next call of the index.
   std::optional<std::string_view> FindCachedEndKey(const range::KeySpace& space,
                                                    Direction direction);
+  // Fails with kDataLoss if `key` is in a lost interval. Reads no disk.
+  Status CheckOutsideLosses(const range::KeySpace& space, std::string_view key) const {
+    return lost_.CheckKey(space, key);
+  }
   // Visits keys and values in key order, starting at ascending rank `rank`.
   Task<Status> ScanKeys(range::KeySpace space, uint64_t rank, Direction direction,
                         FieldVisitor visit, ScanHints hints = {});

@@ -186,6 +186,9 @@ class Transaction {
     if (is_time_outdated_ || time_state_ == TimeState::kUnconfirmed) return std::nullopt;
     return entry_.now;
   }
+  // The agreed time, for a result that only shows it, such as an idle time. Without one, Commit
+  // fails, and a replica's next attempt needs the primary.
+  UnixMillis ReadDisplayTime();
   Runtime& runtime() const;
   // True if a key of `watch` was written or has expired since it was added, or if the copy's role
   // or the key's slot changed. Only the keys of this transaction stay unmodified until Commit.
