@@ -112,6 +112,16 @@ bool ClockMonitor::HaveWitnessesFailed() const {
          std::max(witness_deadline_, sampler_.round_start_time() + kWitnessTimeout);
 }
 
+bool ClockMonitor::HasVoterOnOtherHost() const {
+  const ClusterView& view = *context_.cluster.view();
+  const auto shard = view.shards.find(context_.shard);
+  if (shard == view.shards.end()) return false;
+  return std::ranges::any_of(sampler_.sources(), [&](const auto& entry) {
+    const Member* member = shard->second.record.FindMember(entry.second.address.copy);
+    return entry.second.is_on_other_host && member != nullptr && member->is_voter;
+  });
+}
+
 void ClockMonitor::DecideCorrection() {
   const MonotonicTime now = runtime_.Now();
   is_unobserved_ |= clock_.correction_ms() && now - observation_time_ >= kMaxEvidenceAge;
@@ -205,6 +215,10 @@ void ClockMonitor::ProposeCorrection(int64_t correction_ms, bool is_observed) {
   if (is_observed) {
     observation_time_ = evidence_time_;
     is_unobserved_ = false;
+  } else if (evidence_time_ - observation_time_ >= kMaxEvidenceAge && HasVoterOnOtherHost()) {
+    // That voter's return would commit the times that were logged meanwhile, with their drift.
+    // The extrapolation remains, for the restarted copies on this host and for a later tie.
+    clock_.RevokeConfirmation();
   }
   for (const auto& [key, source] : sampler_.sources()) {
     if (source.sample && source.sample->expected_return) {

@@ -7,6 +7,7 @@
 //   - In a tie, no copy follows the drift of another's clock, so drift shows as a disagreement.
 //   - A pause or a restart of one copy does not settle a disagreement in favor of the other.
 //   - One machine's extrapolation decides a tie only if another machine has observed it throughout.
+//   - While a voter is on another host, the own host alone confirms the time only briefly.
 #pragma once
 
 #include <memory>
@@ -36,6 +37,8 @@ class ClockMonitor {
   void UpdateWitnessDeadline(const std::vector<int64_t>& offsets_ms);
   // Whether there has been no majority for so long that a witness would have answered.
   bool HaveWitnessesFailed() const;
+
+  bool HasVoterOnOtherHost() const;
 
   void DecideCorrection();
   void DecideTie(int64_t offset_ms);

@@ -267,6 +267,78 @@ TEST(ClockConfirmationScenario, CopiesOnOneHostDoNotObserveEachOthersClock) {
   EXPECT_LE(scenario.MeasureMaxErrorMillis(15s), 1000);
 }
 
+TEST(ClockConfirmationScenario, DriftDuringAnOutageOfTheOtherHostExpiresNoKey) {
+  for (const bool restarts_replica : {false, true}) {
+    ClockConfirmationScenario scenario(fmt::format("drift in an outage, {}", restarts_replica),
+                                       /*host_count=*/2);
+    std::map<std::string, std::vector<SimulatedNode*>> hosts;
+    for (SimulatedNode& node : scenario.nodes()) {
+      hosts[node.options().advertised_host].push_back(&node);
+    }
+    const std::vector<SimulatedNode*>& shared_host = hosts.at("h0");
+    SimulatedNode& remote_node = *hosts.at("h1").front();
+    if (&scenario.GetPrimary() == &remote_node) {
+      scenario.SubmitAdminCommand({"failover", "0", shared_host.front()->name()});
+      scenario.RunFor(5s);
+    }
+    ASSERT_NE(&scenario.GetPrimary(), &remote_node);
+    const std::string key = scenario.MakeKey("session");
+    const UnixMillis deadline = scenario.GetTime() + 120'000;
+    ASSERT_THAT(scenario.Call({"SET", key, "1", "PXAT", std::to_string(deadline)}),
+                HasSubstr("OK"));
+
+    remote_node.Crash();
+    scenario.RunWithDrift(shared_host, 100s);
+    if (restarts_replica) {
+      SimulatedNode& replica = *shared_host[shared_host.front() == &scenario.GetPrimary() ? 1 : 0];
+      replica.Crash();
+      replica.Start();
+    }
+    EXPECT_LE(scenario.MeasureMaxErrorMillis(3s), 1000);
+    // The shared host's clocks pass the deadline, 6 s before the true time does.
+    scenario.RunFor(1ms * (deadline - 6000 - scenario.GetTime()));
+    remote_node.Start();
+    scenario.WaitUntilServing();
+    const std::string reply = scenario.Call({"EXISTS", key});
+    EXPECT_TRUE(reply != "0" || scenario.GetTime() >= deadline - 1000);
+
+    for (SimulatedNode* node : shared_host) node->machine().JumpWallClock(-8s);
+    scenario.RunFor(kStepAcceptanceDelay);
+    scenario.ExpectCartAndWorkingDeadlines();
+  }
+}
+
+TEST(ClockConfirmationScenario, IdleTimesNeverComeFromAWrongClock) {
+  // Not a ClockScenario: with a deadline in the shard, replicas would get the logged time.
+  Scenario scenario("idle times", {.node_count = 3, .shard_count = 1});
+  SimulatedNode& replica = scenario.FindReplicaNode();
+  const std::string key = scenario.MakeKey("jobs");
+  const auto call = [&](SimulatedNode& node, const std::vector<std::string>& command) {
+    return scenario.CallCopy(node, scenario.GetOwner(), command);
+  };
+  const auto list_idle_entries = [&](SimulatedNode& node, const std::string& idle_millis) {
+    return call(node, {"XPENDING", key, "group", "IDLE", idle_millis, "-", "+", "1"});
+  };
+  scenario.CallPrimary({"XADD", key, "1-1", "field", "value"});
+  scenario.CallPrimary({"XGROUP", "CREATE", key, "group", "0"});
+  SimulatedNode& primary = scenario.GetPrimaryNode(scenario.GetOwner());
+  ASSERT_THAT(call(primary, {"XREADGROUP", "GROUP", "group", "worker", "STREAMS", key, ">"}),
+              HasSubstr("1-1"));
+
+  replica.machine().JumpWallClock(1h);
+  EXPECT_THAT(list_idle_entries(replica, "600000"), testing::AnyOf("[]", HasSubstr("MOVED")));
+  scenario.RunFor(3s);
+  EXPECT_EQ(list_idle_entries(replica, "600000"), "[]");
+  EXPECT_THAT(list_idle_entries(replica, "2000"), HasSubstr("1-1"));
+  EXPECT_THAT(call(replica, {"XINFO", "CONSUMERS", key, "group"}),
+              testing::ContainsRegex("idle\"[^0-9]+[0-9]{4}[^0-9]"));
+
+  replica.machine().JumpWallClock(-1h);
+  scenario.RunFor(3s);
+  for (SimulatedNode& node : scenario.nodes()) node.machine().JumpWallClock(1h);
+  EXPECT_THAT(list_idle_entries(primary, "600000"), HasSubstr("TRYAGAIN"));
+}
+
 TEST(ClockConfirmationScenario, EtcdDoesNotVoteForTheDriftOfItsMachine) {
   for (const bool is_primary_wrong : {true, false}) {
     ClockConfirmationScenario scenario(fmt::format("etcd shares a drift, {}", is_primary_wrong));
