@@ -24,7 +24,15 @@ Result<uint64_t> ParseCountArgument(std::string_view argument, int64_t minimum,
   return static_cast<uint64_t>(*count);
 }
 
+Status CheckScoreTextSize(std::string_view argument) {
+  if (argument.size() <= kMaxDoubleBytes) return {};
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "value is not a valid float: its {} bytes exceed the limit of {} bytes",
+                   argument.size(), kMaxDoubleBytes);
+}
+
 Result<double> ParseDoubleArgument(std::string_view argument, std::string_view error_reply) {
+  RETURN_IF_ERROR(CheckScoreTextSize(argument));
   return RequireValue(ParseDouble(argument), error_reply);
 }
 

@@ -23,6 +23,8 @@ Result<int64_t> ParseIntegerArgument(std::string_view argument,
 Result<uint64_t> ParseCountArgument(
     std::string_view argument, int64_t minimum = 0,
     std::string_view error_reply = "ERR value is out of range, must be positive");
+// Fails with kLimitExceeded past kMaxDoubleBytes.
+Status CheckScoreTextSize(std::string_view argument);
 Result<double> ParseDoubleArgument(std::string_view argument,
                                    std::string_view error_reply = kNotAFloatError);
 Result<long double> ParseLongDoubleArgument(std::string_view argument,

@@ -31,9 +31,9 @@ Result<SampleOptions> ParseSampleOptions(Arguments arguments, ValueType type) {
   SampleOptions options;
   ASSIGN_OR_RETURN(options.count, ParseIntegerArgument(arguments[0]));
   if (options.count < -kMaxRepeatedSampleCount) {
-    return MakeUserError(fmt::format("ERR value is out of range, value must between {} and {}",
-                                     -kMaxRepeatedSampleCount,
-                                     std::numeric_limits<int64_t>::max()));
+    return MakeError(ErrorCode::kLimitExceeded,
+                     "value is out of range, value must between {} and {}",
+                     -kMaxRepeatedSampleCount, std::numeric_limits<int64_t>::max());
   }
   if (arguments.size() == 1) return options;
   const bool is_hash = type == ValueType::kHash;

@@ -46,15 +46,15 @@ Result<KeyNames> KeyNames::Find(const Command& command, Arguments arguments) {
 Status CheckKeySize(std::string_view name) {
   if (name.size() <= kMaxKeyBytes) [[likely]]
     return {};
-  return MakeUserError(
-      fmt::format("ERR key of {} bytes exceeds the limit of {} bytes", name.size(), kMaxKeyBytes));
+  return MakeError(ErrorCode::kLimitExceeded, "key of {} bytes exceeds the limit of {} bytes",
+                   name.size(), kMaxKeyBytes);
 }
 
 Status CheckOptionCount(size_t argument_count) {
   constexpr size_t kMaxOptionCount = 16384;
   if (argument_count <= kMaxOptionCount) return {};
-  return MakeUserError(fmt::format("ERR the options of a command exceed the limit of {} arguments",
-                                   kMaxOptionCount));
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "the options of a command exceed the limit of {} arguments", kMaxOptionCount);
 }
 
 Status AppendKeyNames(const Command& command, Arguments arguments,

@@ -226,10 +226,10 @@ class KeyNames {
   size_t counted_count_ = 0;
 };
 
-// Fails if `name` exceeds kMaxKeyBytes; the message is the error reply.
+// Fails with kLimitExceeded if `name` exceeds kMaxKeyBytes.
 Status CheckKeySize(std::string_view name);
 
-// Options are parsed without yielding, and each may be repeated. Fails with a user error if more
+// Options are parsed without yielding, and each may be repeated. Fails with kLimitExceeded if more
 // than 16,384 arguments of a request are not keys, members, values or weights.
 Status CheckOptionCount(size_t argument_count);
 

@@ -28,8 +28,8 @@ struct RestoreOptions {
 // A larger payload could not be sent back.
 Status CheckPayloadSize(size_t size) {
   if (size + kRdbChecksumBytes <= kMaxBulkBytes) return {};
-  return MakeUserError(
-      fmt::format("ERR DUMP payload exceeds the limit of {} bytes", kMaxBulkBytes));
+  return MakeError(ErrorCode::kLimitExceeded, "DUMP payload exceeds the limit of {} bytes",
+                   kMaxBulkBytes);
 }
 
 // `bytes` stay valid across a suspension.

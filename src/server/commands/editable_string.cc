@@ -92,7 +92,8 @@ Task<Status> VisitStringPartInAnyOrder(CommandContext& context, EditableString s
 
 Status CheckStringSize(uint64_t size) {
   if (size <= kMaxValueBytes) return {};
-  return MakeUserError("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
+  return MakeError(ErrorCode::kLimitExceeded,
+                   "string exceeds maximum allowed size (proto-max-bulk-len)");
 }
 
 Task<Status> PatchString(CommandContext& context, EditableString string, uint64_t offset,

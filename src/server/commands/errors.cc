@@ -24,4 +24,8 @@ std::string FormatErrorReply(const Error& error) {
   return (error.code == ErrorCode::kInProgress ? "LOADING " : "ERR ") + error.message;
 }
 
+std::unexpected<Error> ConvertToReply(const Error& error) {
+  return MakeUserError(IsUserError(error) ? error.message : "ERR " + error.message);
+}
+
 }  // namespace pinkv

@@ -1,7 +1,8 @@
 // How handlers fail.
 //
 // A handler returns a user error only before its first write; ExecuteCommand makes it the command's
-// reply, and the transaction continues. Any other Error aborts the transaction.
+// reply, and the transaction continues. Any other Error aborts the transaction, so a limit of pinkv
+// fails with kLimitExceeded.
 #pragma once
 
 #include <string>
@@ -30,5 +31,7 @@ inline constexpr std::string_view kBusyKeyError = "BUSYKEY Target key name alrea
 bool IsUserError(const Error& error);
 // The reply for an error of the store, with its code of the protocol.
 std::string FormatErrorReply(const Error& error);
+// For a failure outside a transaction, where the message of an error is the reply.
+[[nodiscard]] std::unexpected<Error> ConvertToReply(const Error& error);
 
 }  // namespace pinkv

@@ -41,8 +41,8 @@ Result<ScanOptions> ParseScanOptions(Arguments arguments,
     if (IsKeyword(option, "match") && has_operand) {
       options.pattern = arguments[++index];
       if (options.pattern.size() > kMaxPatternBytes) {
-        return MakeUserError(
-            fmt::format("ERR pattern exceeds the limit of {} bytes", kMaxPatternBytes));
+        return MakeError(ErrorCode::kLimitExceeded, "pattern exceeds the limit of {} bytes",
+                         kMaxPatternBytes);
       }
     } else if (IsKeyword(option, "count") && has_operand) {
       ASSIGN_OR_RETURN(const int64_t count, ParseIntegerArgument(arguments[++index]));

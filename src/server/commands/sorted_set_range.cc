@@ -47,6 +47,7 @@ Result<SortedSetRange::Bound> SortedSetRange::ParseBound(RangeKind kind,
     ASSIGN_OR_RETURN(bound.rank, ParseIntegerArgument(argument));
   } else if (kind == RangeKind::kScore) {
     if (bound.is_exclusive) argument.remove_prefix(1);
+    RETURN_IF_ERROR(CheckScoreTextSize(argument));
     const std::optional<double> score = ParseSaturatingDouble(argument.empty() ? "0" : argument);
     if (!score) return MakeUserError("ERR min or max is not a float");
     bound.score = *score;

@@ -49,8 +49,8 @@ Result<SubsequenceOptions> ParseSubsequenceOptions(Arguments arguments) {
 
 Status CheckCellCount(uint64_t cell_count) {
   if (cell_count <= kMaxCellCount) return {};
-  return MakeUserError(
-      fmt::format("ERR LCS needs {} table cells, and the limit is {}", cell_count, kMaxCellCount));
+  return MakeError(ErrorCode::kLimitExceeded, "LCS needs {} table cells, and the limit is {}",
+                   cell_count, kMaxCellCount);
 }
 
 // Returns the matches from last to first.

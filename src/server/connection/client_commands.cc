@@ -12,7 +12,8 @@ constexpr size_t kMaxAttributeBytes = kKiB;
 
 Status CheckAttribute(std::string_view subject, std::string_view value) {
   if (value.size() > kMaxAttributeBytes) {
-    return MakeUserError(fmt::format("ERR {} cannot exceed {} bytes", subject, kMaxAttributeBytes));
+    return MakeError(ErrorCode::kLimitExceeded, "ERR {} cannot exceed {} bytes", subject,
+                     kMaxAttributeBytes);
   }
   if (std::ranges::all_of(value, absl::ascii_isgraph)) return {};
   return MakeUserError(

@@ -255,7 +255,9 @@ Task<Status> HandleMyShardId(ServerRequest& request) {
 }
 
 Task<Status> HandleKeySlot(ServerRequest& request) {
-  CO_RETURN_IF_ERROR(CheckKeySize(request.arguments[2]));
+  if (const Status status = CheckKeySize(request.arguments[2]); !status) {
+    co_return ConvertToReply(status.error());
+  }
   request.reply.WriteInteger(ComputeSlot(request.arguments[2]).value);
   co_return {};
 }

@@ -269,8 +269,9 @@ Task<Status> HandleDatabaseSize(ServerRequest& request) {
 Task<Status> HandleScan(ServerRequest& request) {
   CO_ASSIGN_OR_RETURN(const uint64_t encoded_cursor, ParseScanCursor(request.arguments[1]));
   CO_ASSIGN_OR_RETURN(const ScanCursor cursor, DecodeScanCursor(encoded_cursor));
-  CO_ASSIGN_OR_RETURN(ScanOptions options,
-                      ParseScanOptions(request.arguments.subspan(2), std::nullopt));
+  const Result<ScanOptions> parsed = ParseScanOptions(request.arguments.subspan(2), std::nullopt);
+  if (!parsed) co_return ConvertToReply(parsed.error());
+  ScanOptions options = *parsed;
   options.count = std::min(options.count, kMaxScanKeyCount);
   if (GetKeyNameCache(request.context).IsReadingAhead(cursor.position)) {
     // A smaller page would only add round trips. COUNT is a hint.

@@ -32,7 +32,9 @@ Status CheckArgumentLimits(const Command& command, Arguments arguments, size_t k
   // Each key may have a value or a weight.
   const bool has_pairs = command.keys.step == 2 || command.keys.count_index != 0;
   const size_t operand_count = std::min(arguments.size(), key_count * (has_pairs ? 2 : 1));
-  RETURN_IF_ERROR(CheckOptionCount(arguments.size() - operand_count));
+  if (const Status status = CheckOptionCount(arguments.size() - operand_count); !status) {
+    return ConvertToReply(status.error());
+  }
   if (command.handler != nullptr || command.HasFlag(CommandTrait::kLongArguments)) return {};
   size_t byte_count = 0;
   for (const std::string_view argument : arguments) byte_count += argument.size();
@@ -82,7 +84,7 @@ Task<Status> RequestList::AddLargeRequest(Executor& executor, const CommandTable
 
 inline Status RequestList::AddKey(Entry& entry, std::string_view name, Store* store) {
   if (name.size() > kMaxKeyBytes) [[unlikely]]
-    return CheckKeySize(name);
+    return ConvertToReply(CheckKeySize(name).error());
   const SlotId slot = ComputeSlot(name);
   if (entry.key_count > 0 && slot != entry.slot) [[unlikely]]
     return MakeError(ErrorCode::kInvalidArgument, kCrossSlotError);

@@ -1,6 +1,7 @@
 #include "server/connection/request_dispatch.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/strip.h>
 
 #include "server/connection/script_commands.h"
 
@@ -38,7 +39,6 @@ Task<Status> ExecuteShardCommand(ServerRequest& request) {
 Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request& request,
                                           ReplyWriter& reply) {
   ServerRequest server_request{request, session, session.port.context, reply, {}};
-  server_request.transaction = session.exec_transaction;
   ClientPort& port = session.port;
   const bool is_shard_command =
       port.context.copy != nullptr && AccessesWholeShard(*request.command);
@@ -46,6 +46,22 @@ Task<ReplyCondition> ExecuteServerCommand(ClientSession& session, const Request&
                                                    : port.commands.Execute(server_request));
   if (!status) reply.WriteError(status.error().message);
   co_return server_request.condition;
+}
+
+// An error is the command's reply, unless it is a limit's and there is a transaction to roll back.
+Task<Status> ExecuteQueuedServerCommand(ClientSession& session, const Request& request,
+                                        ReplyWriter& reply) {
+  ServerRequest server_request{request, session, session.port.context, reply, {}};
+  server_request.transaction = session.exec_transaction;
+  const Status status = co_await session.port.commands.Execute(server_request);
+  if (status) co_return {};
+  const Error& error = status.error();
+  if (error.code == ErrorCode::kLimitExceeded && server_request.transaction != nullptr) {
+    co_return std::unexpected(
+        Error{error.code, std::string(absl::StripPrefix(error.message, "ERR "))});
+  }
+  reply.WriteError(error.message);
+  co_return {};
 }
 
 Task<ReplyCondition> ExecuteScriptWithKeys(ClientSession& session, const Request& request,
@@ -74,7 +90,7 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
       // Without a confirmed time the whole block is repeated or refused.
       if (transaction != nullptr && request.command->HasFlag(CommandTrait::kReportsTime))
         transaction->now();
-      co_await ExecuteServerCommand(session, request, reply);
+      CO_RETURN_IF_ERROR(co_await ExecuteQueuedServerCommand(session, request, reply));
       CO_RETURN_IF_ERROR(reply.CheckSize());
     } else {
       CommandContext context{*transaction, request.arguments, request.keys, reply};

@@ -70,15 +70,17 @@ Task<Status> FindAndExecuteScript(ClientSession& session, const Request& request
   co_return transaction != nullptr ? transaction->CheckCanCommit() : Status{};
 }
 
-// The message of a server command's error is its reply.
-std::unexpected<Error> ConvertToReply(const Error& error) {
-  return MakeUserError(IsUserError(error) ? error.message : "ERR " + error.message);
+// The code of a limit remains, because it rolls back an enclosing MULTI block.
+std::unexpected<Error> ConvertScriptError(const Error& error) {
+  std::unexpected<Error> reply = ConvertToReply(error);
+  if (error.code == ErrorCode::kLimitExceeded) reply.error().code = error.code;
+  return reply;
 }
 
 Task<Status> HandleScriptWithoutKeys(ServerRequest& request) {
   const Status status =
       co_await ExecuteScriptRequest(request.session, request, nullptr, request.reply);
-  co_return status ? status : ConvertToReply(status.error());
+  co_return status ? status : ConvertScriptError(status.error());
 }
 
 Task<Status> HandleScriptLoad(ServerRequest& request) {
@@ -86,7 +88,7 @@ Task<Status> HandleScriptLoad(ServerRequest& request) {
   ExecEffects* effects = request.session.exec_effects;
   const auto script = co_await engine.Load(
       request.arguments[2], effects != nullptr ? effects->loaded_scripts() : engine.cache());
-  if (!script) co_return ConvertToReply(script.error());
+  if (!script) co_return ConvertScriptError(script.error());
   request.reply.WriteBulkString((*script)->digest);
   co_return {};
 }

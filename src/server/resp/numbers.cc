@@ -17,8 +17,6 @@ namespace {
 constexpr size_t kMaxLongDoubleBytes = 5120;
 // A sign and 19 digits.
 constexpr size_t kMaxIntegerBytes = 20;
-// Far more than the 1,100 bytes of the longest exact double. It bounds the time to parse one.
-constexpr size_t kMaxDoubleBytes = 16384;
 
 char* WriteScientific(char* output, std::string_view digits, int exponent) {
   *output++ = digits.front();

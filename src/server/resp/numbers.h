@@ -9,6 +9,9 @@
 
 namespace pinkv {
 
+// Far more than the 1,100 bytes of the longest exact double. It bounds the time to parse one.
+inline constexpr size_t kMaxDoubleBytes = 16384;
+
 // Accepts only the canonical form: no plus sign, whitespace, leading zero or "-0".
 std::optional<int64_t> ParseInteger(std::string_view text);
 

@@ -65,8 +65,8 @@ ScriptDigest ComputeScriptDigest(std::string_view source,
 
 Result<Script> ParseScript(std::string_view source) {
   if (source.size() > kMaxScriptBytes) {
-    return MakeUserError(fmt::format("ERR script of {} bytes exceeds the limit of {} bytes",
-                                     source.size(), kMaxScriptBytes));
+    return MakeError(ErrorCode::kLimitExceeded, "script of {} bytes exceeds the limit of {} bytes",
+                     source.size(), kMaxScriptBytes);
   }
   const ScriptDigest digest = ComputeScriptDigest(source);
   Script script{.digest = {digest.begin(), digest.end()}};

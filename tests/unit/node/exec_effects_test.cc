@@ -39,6 +39,25 @@ class ExecEffectsTest : public ClientTest {
   std::string new_digest_;
 };
 
+TEST_F(ExecEffectsTest, LimitOfAServerCommandRollsBackTheBlock) {
+  const std::string long_script(kMiB + 1, '-');
+  for (const std::string& command : {"CLIENT SETNAME " + std::string(kKiB + 1, 'n'),
+                                     "SCRIPT LOAD " + long_script, "EVAL " + long_script + " 0"}) {
+    EXPECT_THAT(owner_->CallPipeline({"MULTI", "DECR b", command, "EXEC"}).back(),
+                testing::ContainsRegex("^ERR [^E]*exceed"));
+    EXPECT_EQ(owner_->Call("DEL b"), "0");
+  }
+}
+
+TEST_F(ExecEffectsTest, LimitErrorOutsideATransactionHasItsErrorCode) {
+  const std::string long_name(kMaxKeyBytes + 1, 'k');
+  for (const std::string& command : {"GET " + long_name, "CLUSTER KEYSLOT " + long_name,
+                                     "SCAN 0 MATCH " + long_name, "SSCAN b 0 MATCH " + long_name}) {
+    owner_->Call("SADD b member");
+    EXPECT_THAT(owner_->Call(command), testing::ContainsRegex("^ERR [^E]*exceeds the limit"));
+  }
+}
+
 TEST_F(ExecEffectsTest, AbortedBlockHasNoEffect) {
   StartExec();
   ASSERT_EQ(other_->Call("SET b 1"), "OK");

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "server/commands/errors.h"
 #include "server/commands/inline_collection.h"
 #include "server/resp/reply_parser.h"
 #include "server/resp/request_parser.h"
@@ -108,7 +109,8 @@ Result<std::string> CommandTest::ExecuteAll(std::vector<Request> requests) {
 
 std::string CommandTest::ExecuteRequest(Request request) {
   const Result<std::string> replies = ExecuteAll({std::move(request)});
-  return replies ? replies->substr(1, replies->size() - 2) : "-" + replies.error().message;
+  return replies ? replies->substr(1, replies->size() - 2)
+                 : "-" + ConvertToReply(replies.error()).error().message;
 }
 
 std::vector<std::string> CommandTest::ExecuteAndFlatten(std::string_view line) {

@@ -31,6 +31,34 @@ TEST_F(CommandTest, ExceededLimitRollsBackTheTransaction) {
   EXPECT_EQ(ExecuteRequest({"sadd", "s", "new", longest_name}), ":2");
 }
 
+TEST_F(CommandTest, EachLimitOfAnArgumentRollsBackTheTransaction) {
+  uses_format_level_5 = true;
+  AddMembers(ValueType::kSet, "set", 0, 1);
+  ASSERT_EQ(Execute("setrange text 5000 x"), ":5001");
+  const std::string long_name(kMaxKeyBytes + 1, 'x');
+  const std::string long_score = "1." + std::string(16 * kKiB, '0');
+  Request many_options{"zadd", "scores"};
+  many_options.insert(many_options.end(), 17'000, "ch");
+  many_options.insert(many_options.end(), {"1", "member"});
+  const Request requests[] = {
+      {"set", long_name, "1"},
+      {"setrange", "text", std::to_string(kMaxValueBytes), "x"},
+      {"setbit", "bits", std::to_string(8 * kMaxValueBytes), "1"},
+      {"bitfield", "bits", "set", "u8", std::to_string(8 * kMaxValueBytes), "1"},
+      {"sscan", "set", "0", "match", std::string(kMaxPatternBytes + 1, '*')},
+      {"srandmember", "set", "-2000000"},
+      {"lcs", "text", "text"},
+      {"zadd", "scores", long_score, "member"},
+      {"zcount", "scores", "0", long_score},
+      {"xgroup", "create", "stream", long_name, "0", "mkstream"},
+      many_options};
+  for (const Request& request : requests) {
+    const auto replies = ExecuteAll({{"decr", "balance"}, request});
+    EXPECT_TRUE(!replies && replies.error().code == ErrorCode::kLimitExceeded) << request.front();
+    EXPECT_EQ(Execute("del balance"), ":0") << request.front();
+  }
+}
+
 TEST_F(CommandTest, SizeLimitsGiveClearErrors) {
   EXPECT_THAT(ExecuteRequest({"get", std::string(kMaxKeyBytes + 1, 'k')}), HasSubstr("key of"));
   EXPECT_THAT(Execute(fmt::format("setrange a {} x", kMaxValueBytes)), HasSubstr("maximum"));
