@@ -42,6 +42,7 @@ One wrong clock moves the time by at most the tolerance (100 ms), an unnoticed s
 Details that each came from a counterexample:
 
 - **A host has one vote.** Two copies on one machine would outvote the third.
+  While a voter is on another host, they confirm each other for only 4 s ([bug 500](bug-500-drift-while-the-other-host-is-down.md)).
 - **Samples must overlap in time.** If one replica's clock returns and the other's then jumps, an old and a new sample agree on the
   wrong time. A sample that differs from its source's last one discards all others.
 - **Two voters that disagree** follow the clock that continues the last agreed time by both machines' monotonic clocks ([bug 14](bug-014-replica-clock-moves-the-time.md)), and ask two other

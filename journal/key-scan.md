@@ -154,7 +154,7 @@ gets that code, and `test_glide_scan_includes_slots_that_arrive_behind_its_curso
 must not get it: redis-py would drop all its connections and resend the same cursor.
 
 **What remains.** A slot that moves from an unscanned shard to a finished one changes no running scan.
-Only the client sees both, as on Redis.
+Only the client sees both, as on Redis; [bug 516](bug-516-scan-loop-misses-moved-slots.md) has the proof.
 
 **Test.** `test_scan_fails_if_a_slot_migrates_between_its_pages`, `ScanCursorTest`, and
 `ScanCursorScenario.ScanFailsAfterAMigrationWhoseSlotsHaveTheSameHash`.
