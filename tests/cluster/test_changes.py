@@ -2,6 +2,7 @@
 
 import base64
 import json
+import subprocess
 import time
 from datetime import UTC, datetime
 
@@ -139,6 +140,39 @@ def test_cursor_file_resumes_through_a_migration_and_a_failover(build, cluster, 
         values = [int(change[3]) for change in summarize_changes(parse_lines(output.read_text()))]
         assert values == list(range(next_value, last_value + 1))
         next_value = last_value + 1
+
+
+def test_cursor_file_passes_no_line_that_the_consumer_has_not_processed(
+    build, cluster, location, tmp_path
+):
+    flags = (*location, "--cursor-file", tmp_path / "cursor")
+    keys = [f"{{order}}{index}" for index in range(20)]
+    with cluster.create_client() as client:
+        for key in keys:
+            client.execute_command("SET", key, "paid")
+    read_until_key(build, keys[-1], *location)
+    command = (build.pinkv, "changes", *flags, "--follow")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as reader:
+        # The first read of a change moves the others into the consumer's buffer.
+        while "key" not in json.loads(reader.stdout.readline()):
+            pass
+        time.sleep(2)
+        reader.kill()
+    lines = parse_lines(build.run_pinkv("changes", *flags).stdout)
+    assert sorted(change[0] for change in summarize_changes(lines)) == sorted(keys)
+    assert not summarize_changes(parse_lines(build.run_pinkv("changes", *flags).stdout))
+
+
+def test_flush_has_the_same_ids_however_the_slots_are_grouped(build, cluster, location):
+    cluster.run_admin_command("flush", "--yes")
+
+    def read_flushes(slots):
+        lines = parse_lines(build.run_pinkv("changes", *location, "--slots", slots).stdout)
+        return {line["id"]: line["slots"] for line in lines if line["operation"] == "flush"}
+
+    flushes = wait_until(lambda: read_flushes("0-3"), "the feed has the flush", interval=0.5)
+    assert sorted(flushes.values()) == [[[slot, slot]] for slot in range(4)]
+    assert flushes == read_flushes("0") | read_flushes("1-3")
 
 
 def test_gap_and_foreign_cursors_are_errors(build, cluster, location, tmp_path):

@@ -1,3 +1,6 @@
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -18,6 +21,7 @@ namespace pinkv {
 namespace {
 
 constexpr std::string_view kScratchPrefix = "pinkv-export-";
+constexpr Duration kConsumerPollInterval = 2ms;
 constexpr uint64_t kMirrorCacheBytes = 256 * kMiB;
 
 struct ChangesArguments {
@@ -47,6 +51,26 @@ Task<Status> WriteStandardOutput(Runtime& runtime, std::string_view text) {
   });
   if (is_written) co_return {};
   co_return MakeError(ErrorCode::kIo, "cannot write to standard output");
+}
+
+// Returns at once unless standard output is a pipe or a socket.
+Task<Status> WaitUntilOutputIsRead(Runtime& runtime) {
+  struct stat output{};
+  if (fstat(STDOUT_FILENO, &output) != 0) {
+    co_return MakeError(ErrorCode::kIo, "cannot inspect standard output");
+  }
+  if (!S_ISFIFO(output.st_mode) && !S_ISSOCK(output.st_mode)) co_return {};
+  for (;; co_await runtime.Sleep(kConsumerPollInterval)) {
+    int unread_bytes = 0;
+    pollfd descriptor{.fd = STDOUT_FILENO};
+    // The close of a socket discards its unread bytes, and a pipe keeps them.
+    if (ioctl(STDOUT_FILENO, S_ISFIFO(output.st_mode) ? FIONREAD : TIOCOUTQ, &unread_bytes) != 0 ||
+        (poll(&descriptor, 1, 0) > 0 && (unread_bytes > 0 || S_ISSOCK(output.st_mode)))) {
+      co_return MakeError(ErrorCode::kIo,
+                          "the consumer has closed standard output, so the cursor is not saved");
+    }
+    if (unread_bytes == 0) co_return {};
+  }
 }
 
 Task<Status> SaveCursor(Runtime& runtime, std::string path, std::string cursor) {
@@ -83,6 +107,7 @@ Task<Status> RunChanges(Runtime& runtime, const ChangesArguments& arguments) {
   if (!arguments.slots.empty()) options.slots = ParseSlots(arguments.slots).value();
   options.write_lines = std::bind_front(WriteStandardOutput, std::ref(runtime));
   if (!arguments.cursor_file.empty()) {
+    options.wait_until_read = std::bind_front(WaitUntilOutputIsRead, std::ref(runtime));
     options.save_cursor = std::bind_front(SaveCursor, std::ref(runtime), arguments.cursor_file);
   }
   CO_ASSIGN_OR_RETURN(const auto source, co_await archive::Archive::Open(runtime, OpenObjectStore,

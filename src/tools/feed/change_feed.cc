@@ -121,7 +121,8 @@ class ChangeFeed final : private changes::ChangeSink {
       co_return co_await ReportGap(event.reset->slots);
     }
     if (event.reset) AppendResetLine(output_, event, *event.reset);
-    if (!event.flushed_slots.empty()) AppendFlushLine(output_, event);
+    // Which slots share an event depends on the reader's timing, so each has an id of its own.
+    for (const SlotId slot : event.flushed_slots.ToVector()) AppendFlushLine(output_, event, slot);
     has_new_lines_ |= !output_.empty();
     if (event.records.empty()) co_return {};
     CO_ASSIGN_OR_RETURN(const SlotSet omitted_slots,
@@ -160,8 +161,16 @@ class ChangeFeed final : private changes::ChangeSink {
   Task<Status> WriteCheckpoint() {
     const changes::Cursor cursor = follower_.GetCursor();
     std::string text = FormatCursor(cursor);
+    // The checkpoint line needs a read of its own. A consumer with an input buffer makes that read
+    // only once it has processed the earlier lines.
+    const bool waits_for_consumer = has_new_lines_ && options_.wait_until_read;
+    if (waits_for_consumer) {
+      CO_RETURN_IF_ERROR(co_await WriteOutput());
+      CO_RETURN_IF_ERROR(co_await options_.wait_until_read());
+    }
     AppendCheckpointLine(output_, text, cursor.GetTime());
     CO_RETURN_IF_ERROR(co_await WriteOutput());
+    if (waits_for_consumer) CO_RETURN_IF_ERROR(co_await options_.wait_until_read());
     if (options_.save_cursor) CO_RETURN_IF_ERROR(co_await options_.save_cursor(std::move(text)));
     registration_.set_time(cursor.GetTime());
     checkpoint_time_ = runtime_.Now();

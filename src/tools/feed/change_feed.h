@@ -22,7 +22,9 @@ struct FeedOptions {
 
   // Gets whole lines.
   std::function<Task<Status>(std::string_view lines)> write_lines;
-  // Optional. Gets each cursor once the lines before it are written.
+  // Optional. Returns once the consumer has read every written line.
+  std::function<Task<Status>()> wait_until_read;
+  // Optional. Gets each cursor once the lines before it are written, and read.
   std::function<Task<Status>(std::string cursor)> save_cursor;
 };
 

@@ -234,18 +234,11 @@ std::string_view GetOperationName(Operation operation) {
   std::unreachable();
 }
 
-void AppendSlotsLine(std::string& output, const changes::LogEvent& event,
-                     std::string_view operation, const SlotSet& slots, std::string_view cause) {
-  {
-    ObjectWriter line(output);
-    line.AddBytes("operation", operation);
-    AppendArray(line.BeginMember("slots"), slots.ranges(), [&](const SlotRange& range) {
-      fmt::format_to(std::back_inserter(output), "[{},{}]", range.first, range.last);
-    });
-    if (!cause.empty()) line.AddBytes("cause", cause);
-    line.AddNumber("time", event.end.time);
-  }
-  output += '\n';
+void AddSlots(ObjectWriter& line, const SlotSet& slots) {
+  std::string& output = line.BeginMember("slots");
+  AppendArray(output, slots.ranges(), [&](const SlotRange& range) {
+    fmt::format_to(std::back_inserter(output), "[{},{}]", range.first, range.last);
+  });
 }
 
 }  // namespace
@@ -282,14 +275,27 @@ void AppendChangeLine(std::string& output, const changes::LogEvent& event, const
   output += '\n';
 }
 
-void AppendFlushLine(std::string& output, const changes::LogEvent& event) {
-  AppendSlotsLine(output, event, "flush", event.flushed_slots, "");
+void AppendFlushLine(std::string& output, const changes::LogEvent& event, SlotId slot) {
+  {
+    ObjectWriter line(output);
+    AddSlots(line.AddBytes("operation", "flush"), SlotSet(slot));
+    line.AddNumber("time", event.end.time);
+    line.AddBytes(
+        "id", fmt::format("{}-{}-{}-flush-{}", event.shard.value, event.end.position.epoch.value,
+                          event.end.position.address.value, slot.value));
+  }
+  output += '\n';
 }
 
 void AppendResetLine(std::string& output, const changes::LogEvent& event,
                      const changes::SlotReset& reset) {
-  AppendSlotsLine(output, event, "reset", reset.slots,
-                  reset.cause == changes::ResetCause::kRestore ? "restore" : "recovery");
+  {
+    ObjectWriter line(output);
+    AddSlots(line.AddBytes("operation", "reset"), reset.slots);
+    line.AddBytes("cause", reset.cause == changes::ResetCause::kRestore ? "restore" : "recovery");
+    line.AddNumber("time", event.end.time);
+  }
+  output += '\n';
 }
 
 void AppendCheckpointLine(std::string& output, std::string_view cursor, UnixMillis time) {

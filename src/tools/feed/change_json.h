@@ -15,7 +15,7 @@ void AppendJsonBytes(std::string& output, std::string_view bytes);
 // Each appends one line.
 void AppendChangeLine(std::string& output, const changes::LogEvent& event,
                       const changes::Change& change);
-void AppendFlushLine(std::string& output, const changes::LogEvent& event);
+void AppendFlushLine(std::string& output, const changes::LogEvent& event, SlotId slot);
 void AppendResetLine(std::string& output, const changes::LogEvent& event,
                      const changes::SlotReset& reset);
 void AppendCheckpointLine(std::string& output, std::string_view cursor, UnixMillis time);
