@@ -12,4 +12,5 @@ A lasting backlog still leaves such keys. Letting a standby expire keys well bef
 end that, but a slot that arrives or is loaded can be far behind the others, and one early deletion
 loses a renewed key. That was not built.
 
-Test: `Level5Test.ExpiryReadsEachNameUnlessItStaysMinutesBehind`.
+Test: `Level5Test.ExpiryReadsEachNameEvenIfItStaysMinutesBehind`. [Bug 510](bug-510-expiry-omits-names-after-a-backlog.md)
+later removed the omission.

@@ -56,9 +56,10 @@ events. 600,000 uncached keys of 1 KB with one deadline went at 348,000 keys/s w
 and at 9,200 with one, on a machine with a load of 88 on 32 cores. The main job writes 8,300 keys/s
 per shard, of which few expire, but a smaller cluster can exceed that, and its memory would then
 fill because of a backup feature. A deeper queue would take the disk from the clients. So keys that
-are five minutes overdue get names only for the first 16 of a step, or from the cache. A standby
-keeps the unnamed ones until its promotion. [Bug 393](bug-393-standby-keeps-keys-that-expired-in-an-outage.md)
-added the condition that the backlog itself is five minutes old.
+were five minutes overdue at first got no names, and [bug 393](bug-393-standby-keeps-keys-that-expired-in-an-outage.md)
+added the condition that the backlog itself is five minutes old. That was
+[bug 510](bug-510-expiry-omits-names-after-a-backlog.md): every key now gets its name, and such a
+backlog gets the deeper queue after all.
 
 Fields that expire look like HDEL in the log. They are marked, because `export --finish` waits for a
 second without writes and would otherwise never see one.

@@ -2,6 +2,8 @@
 
 #include "base/slot_ranges.h"
 #include "runtime/async/combinators.h"
+#include "storage/keys/value_segment.h"
+#include "storage/log/repair_source.h"
 
 namespace pinkv {
 namespace {
@@ -16,7 +18,10 @@ constexpr size_t kSweepStepCost = 4096;
 constexpr size_t kSweptKeyCost = 16;
 constexpr size_t kSweepPageKeyCount = 256;
 constexpr size_t kMaxConcurrentNameReads = 8;
-constexpr Duration kMaxNamingDelay = 5min;
+// After a backlog of this age, expiry takes more of the disk, before expired keys fill the node.
+constexpr Duration kMaxBacklogDuration = 5min;
+constexpr size_t kMaxConcurrentBacklogNameReads = 64;
+constexpr Duration kNameRetryDelay = 5s;
 constexpr size_t kMaxDueHashCount = 1024;
 constexpr Duration kHashRetryDelay = 1s;
 
@@ -59,16 +64,20 @@ Duration ActiveExpiry::RunStep() {
   if (!resources_.CheckWrite(WriteKind::kKeyDeletion)) return kIdleDelay;
   writer_.UpdateTime();
   if (!backlog_start_time_) backlog_start_time_ = core_.runtime.Now();
+  if (!deferred_keys_.empty() && core_.runtime.Now() >= name_retry_time_) deferred_keys_ = {};
   size_t deleted_count = 0;
   const bool may_have_more = core_.keys->ScanExpired(
       writer_.time(), [&](SlotId slot, const KeyDigest& digest, const KeyInfo& info) {
         if (core_.sources.IsFollowing(slot) && !info.IsTemporaryKey()) return;
+        if (IsNameReadDeferred(slot, digest)) return;
         const bool is_key_due = IsKeyDue(info, writer_.time());
         if (is_key_due ? transactions_.IsAliveForScript(slot, GetDeadline(info.expiry))
                        : !ShouldReportHash(slot, digest, info)) {
           return;
         }
-        if (!info.field_deadlines.empty() || NeedsName(slot, digest, info)) {
+        // A pending write or deletion would make the read of its name useless.
+        if (is_key_due && writer_.overlay().FindEntry(slot, digest) != nullptr) return;
+        if (!info.field_deadlines.empty() || NeedsName(info)) {
           unnamed_keys_.emplace_back(slot, digest);
         } else if (!DeleteIfUnused(slot, digest, info)) {
           return;
@@ -80,16 +89,14 @@ Duration ActiveExpiry::RunStep() {
   return may_have_more ? kSearchDelay : kIdleDelay;
 }
 
-bool ActiveExpiry::NeedsName(SlotId slot, const KeyDigest& digest, const KeyInfo& info) const {
+bool ActiveExpiry::NeedsName(const KeyInfo& info) const {
   if (info.IsTemporaryKey()) return false;
-  if (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames()) return true;
-  if (!core_.context.is_log_annotated) return false;
-  // An archive must not let expired keys fill the node. Its readers have their deadlines. Keys
-  // that became overdue during an outage do not show that the reads are too slow.
-  return unnamed_keys_.size() < kBacklogKeyCount ||
-         writer_.time() - GetDeadline(info.expiry) < kMaxNamingDelay / 1ms ||
-         core_.runtime.Now() - backlog_start_time_.value() < kMaxNamingDelay ||
-         core_.keys->FindCachedName(slot, digest);
+  return core_.context.is_log_annotated ||
+         (core_.key_observer != nullptr && core_.key_observer->NeedsExpiredKeyNames());
+}
+
+bool ActiveExpiry::IsNameReadDeferred(SlotId slot, const KeyDigest& digest) const {
+  return !deferred_keys_.empty() && deferred_keys_.contains(ObjectId::ForKey(slot, digest));
 }
 
 bool ActiveExpiry::SweepFloors() {
@@ -127,6 +134,10 @@ bool ActiveExpiry::SweepSlot(SlotId slot, size_t& budget) {
     // An overlay entry replaces the key, and precedes the removal of the floor in the log.
     const bool is_due = core_.expiry_state.IsBelowFloor(slot, info.expiry) &&
                         writer_.overlay().FindEntry(slot, digest) == nullptr;
+    if (is_due && IsNameReadDeferred(slot, digest)) {
+      has_remaining_key = true;
+      return;
+    }
     // No deadline tells an archive's readers that such a key has expired.
     if (is_due && core_.context.is_log_annotated && !info.IsTemporaryKey()) {
       unnamed_keys_.emplace_back(slot, digest);
@@ -170,9 +181,26 @@ bool ActiveExpiry::ShouldReportHash(SlotId slot, const KeyDigest& digest, const 
 Task<> ActiveExpiry::DeleteUnnamedKeys() {
   const ActivityCount::Guard guard = readers_.AddOperation();
   const auto keys = std::exchange(unnamed_keys_, {});
+  are_losses_confirmed_.reset();
+  const bool is_behind =
+      backlog_start_time_ && core_.runtime.Now() - *backlog_start_time_ >= kMaxBacklogDuration;
   (void)co_await RunConcurrently(
-      core_.runtime, keys.size(), kMaxConcurrentNameReads,
+      core_.runtime, keys.size(),
+      is_behind ? kMaxConcurrentBacklogNameReads : kMaxConcurrentNameReads,
       [&](size_t index) { return DeleteAfterReadingName(keys[index].first, keys[index].second); });
+}
+
+// The voters alone decide a kDataLoss, and a copy that is down soon stops being one.
+Task<bool> ActiveExpiry::IsNameLost(Error error) {
+  RepairSource* repair = core_.context.repair;
+  if (error.code != ErrorCode::kDataLoss) co_return false;
+  if (repair == nullptr) co_return true;
+  // The check covers only the records that a repair has marked as lost.
+  if (repair->has_damage()) co_return false;
+  if (!are_losses_confirmed_) {
+    are_losses_confirmed_ = (co_await repair->CheckLossesAreConfirmed(SlotSet::All())).has_value();
+  }
+  co_return *are_losses_confirmed_;
 }
 
 // A key that it skips is still due, so a later step finds it again.
@@ -185,7 +213,17 @@ Task<Status> ActiveExpiry::DeleteAfterReadingName(SlotId slot, KeyDigest digest)
     const bool is_hash = !core_.keys->Find(slot, digest)->field_deadlines.empty();
     const auto record = co_await core_.keys->Read(slot, digest, storage,
                                                   is_hash ? ReadScope::kAnyCopy : ReadScope::kName);
-    if (record) name = record->key;
+    if (record) {
+      name = record->key;
+    } else if (record.error().code == ErrorCode::kDataLoss) {
+      name = FindKeyName(storage.view(), core_.hasher, digest);
+    }
+    if (!name && core_.context.is_log_annotated && !co_await IsNameLost(record.error())) {
+      // Another copy may still have the name, without which the archive's readers keep the key.
+      deferred_keys_.insert(ObjectId::ForKey(slot, digest));
+      if (deferred_keys_.size() == 1) name_retry_time_ = core_.runtime.Now() + kNameRetryDelay;
+      co_return {};
+    }
   }
   if (!core_.is_writing || core_.sources.IsFollowing(slot) ||
       !resources_.CheckWrite(WriteKind::kKeyDeletion)) {

@@ -35,7 +35,9 @@ class ActiveExpiry {
   // Returns the delay before the next step.
   Duration RunStep();
   // Whether the deletion of a due key waits for the read of its name.
-  bool NeedsName(SlotId slot, const KeyDigest& digest, const KeyInfo& info) const;
+  bool NeedsName(const KeyInfo& info) const;
+  // Whether a read of its name has failed recently.
+  bool IsNameReadDeferred(SlotId slot, const KeyDigest& digest) const;
   // Returns true if floors remain that a further step can work on.
   bool SweepFloors();
   // Spends `budget`. Returns true once the log has the deletion of each key below a floor.
@@ -44,6 +46,8 @@ class ActiveExpiry {
   bool ShouldReportHash(SlotId slot, const KeyDigest& digest, const KeyInfo& info);
   // Reads the names of `unnamed_keys_`, and deletes or reports those that are still due.
   Task<> DeleteUnnamedKeys();
+  // Whether no copy can ever supply a name whose read has failed with `error`.
+  Task<bool> IsNameLost(Error error);
   Task<Status> DeleteAfterReadingName(SlotId slot, KeyDigest digest);
   bool DeleteIfUnused(SlotId slot, const KeyDigest& digest, const KeyInfo& info,
                       std::optional<std::string_view> name = std::nullopt);
@@ -59,6 +63,10 @@ class ActiveExpiry {
   // The earliest field deadline with which each hash was reported, until `report_reset_time_`.
   ObjectMap<UnixMillis> reported_hashes_;
   MonotonicTime report_reset_time_;
+  // The keys whose names were unreadable. They stay until `name_retry_time_`.
+  ObjectSet deferred_keys_;
+  MonotonicTime name_retry_time_;
+  std::optional<bool> are_losses_confirmed_;  // During one DeleteUnnamedKeys.
   // Since then, every step has found that more keys may be due.
   std::optional<MonotonicTime> backlog_start_time_;
   FloorSweep sweep_;

@@ -144,7 +144,7 @@ TEST(Level5Test, WriteThatBeganWithoutAnnotationsFailsOnceTheyAreRequired) {
   EXPECT_EQ(writer->Commit().error().code, ErrorCode::kUnavailable);
 }
 
-TEST(Level5Test, ExpiryReadsEachNameUnlessItStaysMinutesBehind) {
+TEST(Level5Test, ExpiryReadsEachNameEvenIfItStaysMinutesBehind) {
   constexpr int kKeyCount = 2000;
   for (const bool is_disk_slow : {false, true}) {
     StoreFixture fixture;
@@ -164,8 +164,7 @@ TEST(Level5Test, ExpiryReadsEachNameUnlessItStaysMinutesBehind) {
     fixture.machine().JumpWallClock(2h);  // As after an outage.
     fixture.simulation().RunFor(is_disk_slow ? 15min : 20s);
     EXPECT_EQ(context.counters.expired_key_count, kKeyCount);
-    if (!is_disk_slow) EXPECT_EQ(context.cold_read_count, kKeyCount);
-    if (is_disk_slow) EXPECT_LT(context.cold_read_count, kKeyCount / 2);
+    EXPECT_EQ(context.cold_read_count, kKeyCount);
   }
 }
 
