@@ -47,6 +47,15 @@ renew it. So reads see such keys, and the slot's time for expiry is simply 1: on
 spilled collections, whose deadline is 1, go. Relative deadlines and stream times still use the
 clock. Floors take effect when the slot opens, which was [bug 379](bug-379-clock-correction-expires-imported-keys.md).
 
+## Three questions, not one bit
+
+`IsFollowing` at first meant "refuse writes", "suspend expiry" and "may be unloaded" together, and
+only commands with a key asked the last question. A retired slot wants the first without the second
+([bug 437](bug-437-retired-cluster-revives-expired-keys.md)). Scans, backups and an import's slots
+need the third ([436](bug-436-loading-standby-lists-replaced-keys.md),
+[521](bug-521-import-reload-answers-absent.md)). `storage/store/source_rules.h` now has one function
+for each. They derive their answers from the stored session and position, so no format has changed.
+
 ## The snapshot: files or batches
 
 The design had the importer write files for the restore path. They need the cluster's hash seed, a

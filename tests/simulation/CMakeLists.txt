@@ -17,7 +17,7 @@ add_test(NAME Simulator.ThrottledMovesDelayNoWriteBy100Ms
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(simulation_test ${scenario_sources})
-target_link_libraries(simulation_test PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+target_link_libraries(simulation_test PRIVATE simulated_cluster pinkv_import GTest::gmock GTest::gtest_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS scenario)
 
 add_test(NAME Simulator.FixedSeeds

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/slot_ranges.h"
 #include "node/standby/event_encoder.h"
+#include "node/standby/source_time.h"
 #include "server/connection/client_session.h"
 #include "server/following/session_changes.h"
 #include "server/following/source_applier.h"
@@ -121,6 +122,7 @@ class FollowerRun {
       encoder_.EndEvent(Encode(position), *omitted_slots);
       co_return co_await MarkAsOutdated(*omitted_slots, "the log does not describe some writes");
     }
+    if (event.expired) CO_RETURN_IF_ERROR(co_await KeepKeysExpired(*event.expired));
     // A promotion tells from the stored positions which handoffs the slots have passed.
     if (event.is_activation) {
       const std::string encoded = Encode(position);
@@ -133,6 +135,17 @@ class FollowerRun {
     if (!event.reset) co_return {};
     co_return co_await MarkAsOutdated(event.reset->slots,
                                       "the source has had a gap, a recovery or a restore");
+  }
+
+  // A repetition is harmless: a slot that reads the event again has none of the later writes.
+  Task<Status> KeepKeysExpired(changes::ExpiredSlots expired) {
+    CO_RETURN_IF_ERROR(co_await ApplyBatches());
+    if (!IsCurrent()) co_return MakeError(ErrorCode::kUnavailable, "the slots have changed");
+    CO_RETURN_IF_ERROR(co_await AdoptSourceTime(store_, context_.term,
+                                                expired.slots - outdated_slots_, expired.time));
+    // A promotion must not apply the earlier time to the later writes.
+    ReportProgress();
+    co_return {};
   }
 
   // Afterwards the slots have every event that has been read, or are outdated.
@@ -262,6 +275,7 @@ class FollowerRun {
     progress.waiting_slots = waiting_slots;
     progress.retired_slots = (progress.retired_slots | retired_slots_) & (slots_ - waiting_slots);
     progress.awaits_handoff = !cursor.departures.empty();
+    context_.tracks = cursor.tracks;
     progress.log_positions.clear();
     for (const LogTrack& track : cursor.tracks) {
       LogPosition& position =

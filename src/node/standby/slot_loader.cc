@@ -129,18 +129,41 @@ class SlotLoader {
       CO_RETURN_IF_ERROR(co_await CommitImport(id, plan.slots - lost_slots, position));
     }
     if (lost_slots.empty()) co_return {};
+    CO_RETURN_IF_ERROR(co_await MarkUnloadedSlotsAsLost(lost_slots, position));
     co_return MakeError(ErrorCode::kDataLoss, "the source has lost slots {}",
                         lost_slots.ToString());
   }
 
-  Task<Status> CommitImport(ImportId id, SlotSet slots, StandbyPosition position) {
+  // Returns those of `slots` that still await a load of this session, once none is held.
+  Task<Result<SlotSet>> WaitForLoadableSlots(SlotSet slots) {
     while (following::SelectUnheldSlots(store_, slots) != (slots & store_.owned_slots())) {
       co_await store_.state_changed().Wait();
     }
     CO_RETURN_IF_ERROR(context_.term.Check());
-    slots = FilterSlots(slots & GetStandbySlots(store_), [&](SlotId slot) {
+    co_return FilterSlots(slots & GetStandbySlots(store_), [&](SlotId slot) {
       return NeedsLoad(slot) && *store_.sources().FindSession(slot) == context_.session;
     });
+  }
+
+  // They become outdated too, so they do not prevent a promotion, and are loaded after a repair.
+  Task<Status> MarkUnloadedSlotsAsLost(SlotSet slots, StandbyPosition position) {
+    CO_ASSIGN_OR_RETURN(slots, co_await WaitForLoadableSlots(slots));
+    slots = FilterSlots(slots, [&](SlotId slot) { return !FindStandbyPosition(store_, slot); });
+    if (slots.empty()) co_return {};
+    position.is_outdated = true;
+    const uint64_t sequence = following::GetMaxSequence(store_, slots) + kSequenceIncrement;
+    // The keys of a slot that is not lost yet are those that `--replace` replaces.
+    store_.AppendShardChange(
+        {.dropped_slots = slots - store_.lost_slots(),
+         .loss = LossChange{.lost_slots = slots},
+         .source = SourceChange{slots, context_.session, sequence, Encode(position)}});
+    ++context_.load_count;
+    context_.progress.slots = {};
+    co_return co_await context_.term.WaitForCommit();
+  }
+
+  Task<Status> CommitImport(ImportId id, SlotSet slots, StandbyPosition position) {
+    CO_ASSIGN_OR_RETURN(slots, co_await WaitForLoadableSlots(slots));
     if (slots.empty()) co_return {};
     const uint64_t sequence = following::GetMaxSequence(store_, slots) + kSequenceIncrement;
     store_.AppendShardChange(

@@ -6,6 +6,7 @@
 #include "node/standby/standby_formats.h"
 #include "server/following/messages.h"
 #include "server/following/primary_term.h"
+#include "streaming/changes/cursor.h"
 
 namespace pinkv {
 struct ClientPort;
@@ -21,6 +22,7 @@ struct StandbyContext {
   const SourceSession& session;
   archive::Archive& archive;
   following::StandbyProgress& progress;
+  std::vector<changes::LogTrack>& tracks;  // The follower's, as of `progress`.
 
   // Rises when a load is appended to the log. The follower then reads the positions again.
   uint64_t load_count = 0;

@@ -9,9 +9,12 @@ constexpr std::string_view kPromotionName = "promotion";
 
 std::optional<StandbyPosition> FindStandbyPosition(const StoreView& store, SlotId slot) {
   const SlotPosition* stored = store.sources().FindPosition(slot);
-  if (stored == nullptr || store.lost_slots().Contains(slot)) return std::nullopt;
+  if (stored == nullptr) return std::nullopt;
   const Result<StandbyPosition> position = Decode<StandbyPosition>(stored->position);
-  return position ? std::optional(*position) : std::nullopt;
+  if (!position || (store.lost_slots().Contains(slot) && !position->is_outdated)) {
+    return std::nullopt;
+  }
+  return *position;
 }
 
 SlotSet GetStandbySlots(const StoreView& store) {

@@ -22,7 +22,7 @@ struct StandbyPosition {
   bool is_outdated = false;  // The log does not continue there, so the slot must be loaded again.
 };
 
-// Nullopt unless the slot has been loaded, and is not lost.
+// Nullopt unless the slot has been loaded. A lost slot has none, unless it is an outdated one.
 std::optional<StandbyPosition> FindStandbyPosition(const StoreView& store, SlotId slot);
 // The owned slots that follow an archive.
 SlotSet GetStandbySlots(const StoreView& store);

@@ -5,7 +5,9 @@
 #include "base/condition.h"
 #include "node/standby/archive_follower.h"
 #include "node/standby/retirement.h"
+#include "node/standby/session_repair.h"
 #include "node/standby/slot_loader.h"
+#include "node/standby/source_time.h"
 #include "server/connection/client_session.h"
 #include "server/following/following_service.h"
 #include "streaming/archive/retention.h"
@@ -39,7 +41,8 @@ class FollowingServices {
   Task<> Run() {
     scope_.Spawn(UpdateTasksOn(store_.state_changed()));
     scope_.Spawn(UpdateTasksOn(context_.cluster.changed()));
-    co_await following::ServeFollowers(context_.peers, port_, progress_);
+    co_await following::ServeFollowers(context_.peers, port_, progress_,
+                                       [this] { return AdoptFinalSourceTimes(copy_, tracks_); });
   }
 
  private:
@@ -60,6 +63,12 @@ class FollowingServices {
       session_ = session;
       term_.emplace(copy_);
       if (session) standby_scope_.Spawn(RunStandby());
+    }
+
+    const SlotSet lost_slots = is_primary ? SelectLostSlotsWithoutSource(store_) : SlotSet();
+    if (std::exchange(lost_slots_, lost_slots) != lost_slots) {
+      repair_scope_.CancelAll();
+      if (!lost_slots.empty()) repair_scope_.Spawn(RepairStandbySessions(context_, copy_));
     }
 
     const std::optional<ClusterRecord>& cluster = context_.cluster.view()->cluster;
@@ -84,6 +93,7 @@ class FollowingServices {
     StandbyProgress& progress = progress_.emplace();
     const absl::Cleanup forget_progress = [this] {
       progress_.reset();
+      tracks_.clear();
       copy_.standby_time.reset();
     };
     Result<std::unique_ptr<archive::Archive>> source;
@@ -92,7 +102,8 @@ class FollowingServices {
       lagging.Raise(progress.store_error);
       co_await runtime.Sleep(kRetryDelay);
     }
-    StandbyContext standby{context_, port_, copy_.migrator, *term_, *session_, **source, progress};
+    StandbyContext standby{context_,  port_,    copy_.migrator, *term_,
+                           *session_, **source, progress,       tracks_};
     archive::ReaderRegistration registration(**source, store_.clock().EstimateTime());
     TaskScope scope(runtime);
     scope.Spawn(FollowArchive(standby));
@@ -138,10 +149,13 @@ class FollowingServices {
   std::optional<PrimaryTerm> term_;
   std::optional<SourceSession> session_;  // Of the standby.
   std::optional<StandbyProgress> progress_;
+  std::vector<changes::LogTrack> tracks_;
+  SlotSet lost_slots_;  // Those of `repair_scope_`.
   std::optional<ArchiveSettings> archive_settings_;
   Condition retired_{store_.conditions(), "cluster_retired", Severity::kWarning};
   TaskScope standby_scope_{context_.runtime};
   TaskScope retirement_scope_{context_.runtime};
+  TaskScope repair_scope_{context_.runtime};
   TaskScope scope_{context_.runtime};
 };
 

@@ -176,7 +176,8 @@ Task<ReplyCondition> RequestExecutor::Execute(ClientState& client, const Request
     // The count may have begun while the request waited for its locks.
     if (admission_.MustYieldToKeyCount(running.admission())) continue;
     if (status && !running.TryReserveStaging()) continue;
-    if (status && transaction.is_following()) [[unlikely]] {
+    if (status && transaction.is_following() &&
+        (procedure == nullptr || !procedure->is_from_source)) [[unlikely]] {
       // The transaction itself would accept a write that finds nothing to change.
       const bool is_write = procedure == nullptr && request.command->HasFlag(CommandFlag::kWrite);
       status = is_write ? transaction.CheckNotFollowing()

@@ -20,6 +20,7 @@ struct Procedure {
   uint64_t staging_bytes = 0;  // The sum of PredictStagingBytes.
   // Called once per attempt. Has the contract of ExecuteCommand.
   absl::FunctionRef<Task<Status>(CommandContext&)> run;
+  bool is_from_source = false;  // It may run on a slot that is loading.
 };
 
 // The memory of the members that the arguments of `request` may add or remove.

@@ -10,7 +10,17 @@ namespace {
 // Frees the connection of a follower whose machine has disappeared.
 constexpr Duration kIdleTimeout = 5min;
 
+Task<Result<ChangeReply>> ApplyChange(ServedCopy& copy, const PromotionHandler& prepare_promotion,
+                                      const ChangeRequest& request) {
+  if (request.action == SessionAction::kFinish &&
+      request.change.session.kind == SourceKind::kStandby) {
+    CO_RETURN_IF_ERROR(co_await prepare_promotion());
+  }
+  co_return co_await ChangeSessions(copy, request);
+}
+
 Task<> AnswerRequests(ClientPort& port, const std::optional<StandbyProgress>& standby,
+                      PromotionHandler prepare_promotion,
                       std::unique_ptr<PeerConnection> connection) {
   ServedCopy& copy = *port.context.copy;
   while (true) {
@@ -20,7 +30,7 @@ Task<> AnswerRequests(ClientPort& port, const std::optional<StandbyProgress>& st
     if (const auto* apply = std::get_if<ApplyRequest>(&*request)) {
       co_await connection->Reply(co_await ApplyBatches(port, *apply));
     } else if (const auto* change = std::get_if<ChangeRequest>(&*request)) {
-      co_await connection->Reply(co_await ChangeSessions(copy, *change));
+      co_await connection->Reply(co_await ApplyChange(copy, prepare_promotion, *change));
     } else {
       Result<StateReply> reply = co_await ReadState(copy, std::get<StateRequest>(*request));
       if (reply && standby) {
@@ -35,9 +45,11 @@ Task<> AnswerRequests(ClientPort& port, const std::optional<StandbyProgress>& st
 }  // namespace
 
 Task<> ServeFollowers(PeerNetwork& peers, ClientPort& port,
-                      const std::optional<StandbyProgress>& standby) {
+                      const std::optional<StandbyProgress>& standby,
+                      PromotionHandler prepare_promotion) {
   return peers.Serve(PeerService::kFollowing,
-                     std::bind_front(AnswerRequests, std::ref(port), std::cref(standby)));
+                     std::bind_front(AnswerRequests, std::ref(port), std::cref(standby),
+                                     std::move(prepare_promotion)));
 }
 
 }  // namespace pinkv::following

@@ -49,7 +49,8 @@ class GroupExecution {
       last_status = co_await ExecuteCommands(context);
       co_return last_status;
     };
-    const Procedure procedure{/*is_write=*/true, staging_bytes_, run_attempt};
+    const Procedure procedure{/*is_write=*/true, staging_bytes_, run_attempt,
+                              /*is_from_source=*/true};
     const ReplyCondition condition =
         co_await port_.executor.Execute(client, {.keys = keys_, .slot = slot_}, reply, &procedure);
     if (condition.outcome == ReplyCondition::kResult) co_return {};
@@ -112,6 +113,10 @@ class GroupExecution {
     Transaction& transaction = group_context.transaction;
     CO_RETURN_IF_ERROR(transaction.CheckCanCommit());
     CO_RETURN_IF_ERROR(CheckFollower(store_.sources().FindSession(slot_), follower_id_));
+    // A standby loads files, and a transaction would give the slot a position without them.
+    if (store_.sources().FindSession(slot_)->kind == SourceKind::kStandby) {
+      CO_RETURN_IF_ERROR(store_.sources().CheckLoaded(slot_));
+    }
     const uint64_t next_sequence = store_.sources().GetNewestSequence(slot_) + 1;
     if (next_sequence < first_sequence_) {
       co_return MakeError(ErrorCode::kDataLoss, "slot {} has lost the transactions {} to {}", slot_,

@@ -81,7 +81,7 @@ CandidatePage FindCandidates(const KeyIndex& keys, const SlotSet& slots, uint64_
 // Otherwise a write may yet extend it, and a primary logs the time that will decide it.
 bool RequestExpiryDecision(StoreCore& core, LogWriter& writer, SlotId slot,
                            UnixMillis stored_expiry) {
-  if (stored_expiry == kNoExpiry || core.sources.IsFollowing(slot)) return true;
+  if (stored_expiry == kNoExpiry || IsExpirySuspended(core.sources, slot)) return true;
   if (!writer.UpdateTime() || writer.IsTimeResetPending()) return false;
   const UnixMillis deadline = GetDeadline(stored_expiry);
   if (deadline > writer.time() || core.expiry_state.IsBelowFloor(slot, stored_expiry)) return true;
@@ -167,6 +167,16 @@ Status CheckKeysAreCertain(const KeyIndex& keys, const SlotSet& slots) {
   return {};
 }
 
+// Checks only the slots between the cursors, so that a whole scan checks each about once.
+Status CheckPageIsLoaded(const StoreCore& core, const SlotSet& slots, uint64_t cursor,
+                         uint64_t next_cursor) {
+  if (core.sources.sessions().empty() || cursor >> 32 >= kSlotCount) return {};
+  const uint64_t last_slot = next_cursor == 0 ? kSlotCount - 1 : next_cursor >> 32;
+  const SlotSet page_slots(SlotId{static_cast<uint16_t>(cursor >> 32)},
+                           SlotId{static_cast<uint16_t>(last_slot)});
+  return CheckSlotsAreLoaded(core.sources, page_slots & slots & core.slots.owned_slots());
+}
+
 // Starts at a batch boundary. Nullopt if slots were replaced meanwhile, or if a running write may
 // extend a key whose deadline is not after `time`.
 Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, UnixMillis time) {
@@ -176,7 +186,9 @@ Task<std::optional<uint64_t>> TryCountLiveKeys(StoreCore& core, SlotSet slots, U
     max_deadline = std::max(max_deadline, floor.time);
   bool has_held_key = false;
   const auto is_expired = [&](SlotId slot, UnixMillis stored_expiry) {
-    if (!state.IsExpired(slot, stored_expiry, time) || core.sources.IsFollowing(slot)) return false;
+    if (!state.IsExpired(slot, stored_expiry, time) || IsExpirySuspended(core.sources, slot)) {
+      return false;
+    }
     has_held_key |= state.IsHeld(slot, stored_expiry);
     return true;
   };
@@ -218,12 +230,16 @@ Task<Result<uint64_t>> CountLiveKeys(Store& store, SlotSet slots) {
     CO_RETURN_IF_ERROR(core.CheckReadable());
     const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
     CO_RETURN_IF_ERROR(CheckKeysAreCertain(*core.keys, slots & core.slots.owned_slots()));
+    CO_RETURN_IF_ERROR(CheckSlotsAreLoaded(core.sources, slots & core.slots.owned_slots()));
     const UnixMillis time = core.logged_time;
     const bool has_hold = std::ranges::any_of(core.expiry_state.holds, is_counted);
     const bool has_earlier_hold = std::ranges::any_of(core.expiry_state.holds, precedes_count);
     // The search ignores later holds, and can take long.
     if (!has_hold) starvation_guard.reset();
-    if (const auto key_count = co_await TryCountLiveKeys(core, slots, time)) co_return *key_count;
+    if (const auto key_count = co_await TryCountLiveKeys(core, slots, time)) {
+      CO_RETURN_IF_ERROR(CheckSlotsAreLoaded(core.sources, slots & core.slots.owned_slots()));
+      co_return *key_count;
+    }
     if (has_hold && !has_earlier_hold) {
       // The writes that were running at the start have ended. Those that run now are the last.
       if (!std::exchange(is_starved, true)) deadline = core.runtime.Now() + kDecisionTimeout;
@@ -248,6 +264,7 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
   const ActivityCount::Guard guard = store.impl().readers_.AddOperation();
   CandidatePage found = FindCandidates(*core.keys, slots & core.slots.owned_slots(), cursor,
                                        std::clamp<size_t>(count, 1, kMaxPageKeyCount));
+  CO_RETURN_IF_ERROR(CheckPageIsLoaded(core, slots, cursor, found.next_cursor));
   std::vector<Candidate*> waiting;
   for (Candidate& candidate : found.candidates) {
     if (!TryReadCandidate(core, store.impl().writer_, names, candidate))
@@ -257,6 +274,7 @@ Task<Result<ScanPage>> ScanKeys(Store& store, SlotSet slots, uint64_t cursor, si
       co_await RunConcurrently(core.runtime, waiting.size(), kReadConcurrency, [&](size_t index) {
         return ReadCandidate(core, store.impl().writer_, names, *waiting[index]);
       }));
+  CO_RETURN_IF_ERROR(CheckPageIsLoaded(core, slots, cursor, found.next_cursor));
   if (names != nullptr) {
     names->RecordPage(core, cursor, found.next_cursor, found.candidates.size(),
                       std::ranges::count(found.candidates, true, &Candidate::needs_disk_read));

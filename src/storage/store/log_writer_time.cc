@@ -119,7 +119,8 @@ void LogWriter::ResetTime(UnixMillis time) {
   // Slots that were handed off get the floor too: their new owner may yet ask for it.
   // Nothing has expired in a slot that follows a source, but a held one may be about to open.
   const SlotSet slots = FilterSlots(SlotSet::All(), [&](SlotId slot) {
-    return !core_.sources.IsFollowing(slot) || core_.slots.GetAccess(slot) != SlotAccess::kOwned;
+    return !IsExpirySuspended(core_.sources, slot) ||
+           core_.slots.GetAccess(slot) != SlotAccess::kOwned;
   });
   if (!slots.empty()) expiry_state_.AddFloor(slots, time_);
   expiry_state_.holds.clear();

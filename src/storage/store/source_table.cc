@@ -37,14 +37,6 @@ Status SourceTable::CheckNotFollowing(const SlotSet& slots) const {
   return {};
 }
 
-Status SourceTable::CheckLoaded(SlotId slot) const {
-  if (!IsFollowing(slot) || FindPosition(slot) != nullptr ||
-      FindSession(slot)->kind != SourceKind::kStandby) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInProgress, "the standby has not loaded slot {} yet", slot);
-}
-
 std::optional<SourceState> SourceTable::ExportSlots(const SlotSet& slots) const {
   SourceState state;
   for (const SessionSlots& entry : sessions_) {

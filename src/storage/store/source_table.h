@@ -1,7 +1,7 @@
 // Which slots follow an outside source, and how far each has got. See journal/following.md.
 //
-// A slot that follows takes only the writes of its follower, and none of its keys or fields
-// expires. Its session and position belong to its data: they are dropped and migrated with it.
+// A slot that follows takes only the writes of its follower. source_rules.h says what else that
+// means. Its session and position belong to its data: they are dropped and migrated with it.
 #pragma once
 
 #include <bitset>
@@ -28,7 +28,7 @@ class SourceTable {
   const SlotPosition* FindPosition(SlotId slot) const;
   // Fails with MakeFollowingError if one of `slots` follows.
   Status CheckNotFollowing(const SlotSet& slots) const;
-  // Fails with kInProgress if `slot` is a standby's, and has no position yet.
+  // Fails with kInProgress if `slot` is loading. See SelectLoadingSlots.
   Status CheckLoaded(SlotId slot) const;
   // Nullopt if none of `slots` has a session.
   std::optional<SourceState> ExportSlots(const SlotSet& slots) const;

@@ -9,6 +9,7 @@
 #include "storage/store/key.h"
 #include "storage/store/key_observer.h"
 #include "storage/store/logged_watch_table.h"
+#include "storage/store/source_rules.h"
 #include "storage/store/store_view.h"
 
 namespace pinkv {
@@ -37,10 +38,10 @@ struct StoreCore : VisibleStoreState {
     if (failure) return std::unexpected(*failure);
     return {};
   }
-  // Only the anchors expire in a slot that follows a source.
+  // The anchors expire even where expiry is suspended.
   bool IsExpired(SlotId slot, UnixMillis stored_expiry, UnixMillis now) const {
     return expiry_state.IsExpired(slot, stored_expiry, now) &&
-           (!sources.IsFollowing(slot) || stored_expiry == kAnchorExpiry);
+           (!IsExpirySuspended(sources, slot) || stored_expiry == kAnchorExpiry);
   }
   // Stops the store if `error`, from an operation on its own files, is a storage failure.
   void ReportIfFatal(const Error& error) const {

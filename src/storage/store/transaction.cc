@@ -345,7 +345,7 @@ std::optional<KeyInfo> Transaction::FindUnexpired(const Key& key) {
       info.reset();
     } else {
       info->expiry = GetDeadline(info->expiry);
-      if (!is_following_) [[likely]] {
+      if (!IsExpirySuspended(store_.core_.sources, entry_.slot)) [[likely]] {
         depends_on_time_ |= info->expiry <= max_time_;
         min_deadline_ = std::min(min_deadline_, info->expiry);
       }

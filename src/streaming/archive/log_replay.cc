@@ -1,6 +1,8 @@
 #include "streaming/archive/log_replay.h"
 
 #include "cluster/subscription/record_filter.h"
+#include "storage/log/record.h"
+#include "storage/store/source_rules.h"
 #include "streaming/archive/log_reader.h"
 
 namespace pinkv::archive {
@@ -19,11 +21,13 @@ class LogReplay {
     for (const auto& [slots, session] : sources.sessions) {
       state_.importing_slots = UpdateImportingSlots(state_.importing_slots, slots, session);
     }
+    sources_.ImportSlots(sources, plan_.slots);
     CO_RETURN_IF_ERROR(co_await store_.ImportSlots(plan_.slots, std::move(base)));
     for (const LogPiece& piece : plan_.pieces) {
       CO_RETURN_IF_ERROR(co_await ReplayPiece(piece, &piece == &plan_.pieces.back()));
     }
     CO_RETURN_IF_ERROR(co_await store_.WaitForApply());
+    state_.lost_slots = state_.lost_slots | SelectLoadingSlots(sources_, plan_.slots);
     co_return state_;
   }
 
@@ -43,10 +47,24 @@ class LogReplay {
             dropped_slots = change.dropped_slots & plan_.slots;
             return TrackChange(*batch, change);
           }));
+      TrackPositions(selected);
       CO_RETURN_IF_ERROR(co_await store_.AppendRecords(selected));
       if (!dropped_slots.empty())
         CO_RETURN_IF_ERROR(co_await store_.DropSlots(std::move(dropped_slots)));
       if (archive_.runtime().IsTimeSliceOver()) co_await archive_.runtime().Yield();
+    }
+  }
+
+  void TrackPositions(std::string_view records) {
+    const auto is_following = [](const SessionSlots& entry) {
+      return entry.session.state == SessionState::kFollowing;
+    };
+    if (std::ranges::none_of(sources_.sessions(), is_following)) return;
+    for (ByteReader reader(records); !reader.empty();) {
+      const Record record = ReadRecord(reader);
+      if (const auto* source = std::get_if<SourcePositionRecord>(&record)) {
+        sources_.ApplyPosition(source->slot, source->sequence, source->position);
+      }
     }
   }
 
@@ -60,7 +78,9 @@ class LogReplay {
     if (change.expiry && change.expiry->resets_time) state_.logged_time = batch.logged_time;
     state_.lost_slots = change.UpdateLostSlots(state_.lost_slots);
     state_.importing_slots = state_.importing_slots - change.dropped_slots;
+    sources_.ClearSlots(change.dropped_slots);
     if (change.source) {
+      sources_.ApplyChange(*change.source);
       state_.importing_slots = UpdateImportingSlots(state_.importing_slots, change.source->slots,
                                                     change.source->session);
     }
@@ -71,6 +91,7 @@ class LogReplay {
   const RestorePlan& plan_;
   ScratchStore& store_;
   ReplayedState state_;
+  SourceTable sources_;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace pinkv::archive {
 struct ReplayedState {
   UnixMillis logged_time = 0;
   ExpiryState expiry_state;
-  SlotSet lost_slots;
+  SlotSet lost_slots;  // With those that are loading, because they have no state of their source.
   SlotSet importing_slots{};  // They follow a `pinkv import`.
 };
 

@@ -6,6 +6,7 @@
 #include "storage/keys/rehash.h"
 #include "storage/range/run_copy.h"
 #include "storage/retention/disk_space_manager.h"
+#include "storage/store/source_rules.h"
 #include "streaming/archive/file_objects.h"
 #include "streaming/archive/log_replay.h"
 #include "streaming/archive/lost_keys.h"
@@ -31,6 +32,8 @@ Task<Result<CheckpointParts>> ConvertCheckpoint(StorageContext& source, Checkpoi
   CO_ASSIGN_OR_RETURN(RehashedSnapshot rehashed,
                       co_await RehashSnapshot(source, contents.keys, target));
   contents.keys = std::move(rehashed.keys);
+  contents.metadata.SetLostSlots(contents.metadata.GetLostSlots() |
+                                 SelectLoadingSlots(contents.metadata.sources, slots));
   // An unsalted file would bring the cluster's exposure to lost writes back.
   if (std::ranges::any_of(contents.range_files,
                           [](const FileSetEntry& entry) { return entry.file->salt() == 0; })) {

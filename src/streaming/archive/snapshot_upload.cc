@@ -5,6 +5,7 @@
 #include "cluster/transfer/file_source.h"
 #include "storage/log/repair_source.h"
 #include "storage/store/manifest.h"
+#include "storage/store/source_rules.h"
 #include "streaming/archive/file_objects.h"
 #include "streaming/archive/lost_keys.h"
 
@@ -98,6 +99,10 @@ class SnapshotUpload {
                .slots = metadata.owned_slots,
                .source = options_.source,
                .lost_slots = metadata.GetLostSlots() & metadata.owned_slots};
+    // A continuous archive needs the snapshot. Its restore reports such slots as lost.
+    if (archive_.root().kind != ArchiveKind::kContinuous) {
+      CO_RETURN_IF_ERROR(CheckBackupIsLoaded(metadata.sources, header_.slots));
+    }
     body_.metadata = offer.metadata;
     CO_RETURN_IF_ERROR(co_await CheckLosses(offer));
 

@@ -14,6 +14,11 @@ struct SlotReset {
   ResetCause cause = ResetCause::kGap;
 };
 
+struct ExpiredSlots {
+  SlotSet slots;
+  UnixMillis time = 0;
+};
+
 // An event with `records` has no other content. One without any content only passes time.
 struct LogEvent {
   ShardId shard;
@@ -27,6 +32,8 @@ struct LogEvent {
   bool is_activation = false;  // `slots` have arrived from the source of their handoff.
   // Their session with an outside source has changed, after any flush.
   std::optional<SessionSlots> session{};
+  // The time of these slots may go back here. Their present keys stay expired up to this time.
+  std::optional<ExpiredSlots> expired{};
 };
 
 }  // namespace pinkv::changes

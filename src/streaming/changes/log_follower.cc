@@ -112,6 +112,7 @@ std::optional<LogEvent> LogFollower::TakeArrivals() {
     }
     Arrival arrival = std::move(pending->arrivals.back());
     pending->arrivals.pop_back();
+    const UnixMillis departure_time = pending->departure.time;
     SlotSet& slots = pending->departure.slots;
     // RemoveSlots may have taken some since the search.
     arrived_slots_ = arrival.track.slots = arrival.track.slots & slots;
@@ -130,6 +131,9 @@ std::optional<LogEvent> LogFollower::TakeArrivals() {
                    .slots = &arrived_slots_,
                    .is_activation = !arrival.reset};
     if (arrival.reset) event.reset = {arrived_slots_, *arrival.reset};
+    if (event.is_activation && departure_time > event.end.time) {
+      event.expired = {arrived_slots_, departure_time};
+    }
     return event;
   }
   return std::nullopt;

@@ -146,7 +146,13 @@ Status ShardFollower::ApplyShardChange(const LogObject& object, const Batch& bat
   const Result<ShardChange> change = ReadShardChange(batch);
   if (!change) return MakeLogError(change.error().message);
   LogTrack& track = tracks_[0];
-  if (change->expiry && change->expiry->resets_time) track.point.time = batch.logged_time;
+  if (change->expiry && change->expiry->resets_time) {
+    track.point.time = batch.logged_time;
+    for (const ExpiryWatermark& floor : change->expiry->state.floors) {
+      if (floor.generation != change->expiry->state.generation) continue;
+      event.expired = {track.slots & floor.slots, floor.time};
+    }
+  }
   if (change->owned_slots) {
     SlotSet slots = track.slots - *change->owned_slots;
     track.slots = track.slots - slots;

@@ -47,7 +47,7 @@ Task<Status> SlotMirror::LoadSlots(archive::RestorePlan plan) {
   CO_ASSIGN_OR_RETURN(const archive::ReplayedState state,
                       co_await ReplayLog(archive_, plan, *scratch_, std::move(base)));
   importing_slots_ = (importing_slots_ - plan.slots) | (state.importing_slots & plan.slots);
-  const SlotSet lost_slots = state.lost_slots & plan.slots;
+  const SlotSet lost_slots = (state.lost_slots & plan.slots) - importing_slots_;
   if (lost_slots.empty()) co_return {};
   co_return MakeError(ErrorCode::kDataLoss,
                       "slots {} are lost; restore them or run `pinkv accept-loss` in their cluster",

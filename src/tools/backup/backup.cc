@@ -13,6 +13,7 @@
 #include "runtime/async/state_file.h"
 #include "storage/files/file_removal.h"
 #include "storage/store/manifest.h"
+#include "storage/store/source_rules.h"
 #include "streaming/archive/lost_keys.h"
 
 namespace pinkv {
@@ -121,6 +122,7 @@ class BackupRun {
 
     // The checkpoint, not the routing map, says which slots the shard owned at its cut.
     CO_ASSIGN_OR_RETURN(const auto contents, SplitCheckpoint(checkpoint, part->context().hasher));
+    CO_RETURN_IF_ERROR(CheckBackupIsLoaded(contents.metadata.sources, slots));
     slots = slots & contents.metadata.owned_slots;
     checkpoint.files = SelectSlots(checkpoint.files, slots);
     CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,

@@ -105,7 +105,7 @@ Task<Status> ShardWriter::BeginSnapshot() {
                         "it needs a new snapshot, but an `import finish` has accepted its keys. If "
                         "that command has failed, run `pinkv import abort` and start again");
   }
-  snapshot_id_ = static_cast<uint32_t>(runtime_.GetRandom()) | 1;
+  snapshot_id_ = 0;
   sorter_ = std::make_unique<SlotSorter>();
   co_return co_await ClearSlots(slots_, 0);
 }
@@ -136,6 +136,9 @@ Task<Status> ShardWriter::EndSnapshot(ImportPhase phase, uint64_t offset,
                                       uint64_t stream_database) {
   CO_RETURN_IF_ERROR(co_await SendLoadedCommands());
   sorter_.reset();
+  CO_RETURN_IF_ERROR(co_await writer_->Flush());
+  snapshot_id_ = static_cast<uint32_t>(runtime_.GetRandom()) | 1;
+  for (const SlotId slot : slots_.ToVector()) writer_->EndTransaction(slot, EncodePosition(slot));
   CO_RETURN_IF_ERROR(co_await writer_->Flush());
   progress_.phase = phase;
   progress_.applied_offset = offset;

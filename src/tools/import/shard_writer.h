@@ -76,7 +76,7 @@ class ShardWriter {
   std::unique_ptr<IngestWriter> writer_;
   SlotSet slots_;
   SlotId progress_slot_;
-  uint32_t snapshot_id_ = 0;
+  uint32_t snapshot_id_ = 0;  // While it is 0, the slots answer LOADING.
   std::vector<uint64_t> offsets_ = std::vector<uint64_t>(kSlotCount);
   ShardProgress progress_;
   std::string published_progress_;

@@ -4,6 +4,7 @@
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/clock_scenario.h"
 #include "tools/backup/cluster_flush.h"
+#include "tools/import/shard_writer.h"
 #include "tools/ingest/following.h"
 #include "tools/ingest/ingest_writer.h"
 
@@ -43,6 +44,12 @@ class FollowingRun : public Scenario {
     EXPECT_EQ(DescribeStatus(Begin()), "OK");
     return Attach();
   }
+  // The slots then hold a complete, empty snapshot, so they serve reads.
+  std::unique_ptr<IngestWriter> BeginAndLoad() {
+    std::unique_ptr<IngestWriter> writer = BeginAndAttach();
+    EXPECT_TRUE(Run(writer->ClearSlots(SlotSet::All(), "loaded")));
+    return writer;
+  }
   // One transaction on the scenario's slot.
   Status Apply(IngestWriter& writer, const std::vector<Words>& commands,
                std::string_view position = {}) {
@@ -73,7 +80,7 @@ class FollowingRun : public Scenario {
 TEST(FollowingScenario, ClientsCannotWriteUntilTheFinish) {
   FollowingRun scenario("refusals");
   const std::string key = scenario.MakeKey("k");
-  const auto writer = scenario.BeginAndAttach();
+  const auto writer = scenario.BeginAndLoad();
   ASSERT_TRUE(scenario.Apply(*writer, {{"SET", key, "imported"}}));
 
   for (const Words& command :
@@ -106,7 +113,7 @@ TEST(FollowingScenario, PassedDeadlinesStayUntilTheFinishAndCanBeRenewed) {
   const std::string expired = scenario.MakeKey("expired");
   const std::string hash = scenario.MakeKey("hash");
   const std::string past(kPastDeadline);
-  const auto writer = scenario.BeginAndAttach();
+  const auto writer = scenario.BeginAndLoad();
   ASSERT_TRUE(scenario.Apply(*writer,
                              {{"SET", renewed, "1", "PXAT", past},
                               {"SET", expired, "1", "PX", "100"},
@@ -151,6 +158,37 @@ TEST(FollowingScenario, PassedDeadlinesStayUntilTheFinishAndCanBeRenewed) {
   EXPECT_EQ(scenario.CallOwner({"HLEN", hash}), "1");
   scenario.RunFor(2s);
   EXPECT_EQ(scenario.FetchStatus().key_count, 2);
+}
+
+TEST(FollowingScenario, SlotsAnswerLoadingUnlessTheyHaveAWholeSnapshot) {
+  FollowingRun scenario("loading");
+  const std::string key = scenario.MakeKey("k");
+  const auto expect_loading = [&] {
+    for (const Words& command :
+         std::vector<Words>{{"GET", key},
+                            {"EVAL_RO", "return redis.call('GET', KEYS[1])", "1", key},
+                            {"SCAN", "0"},
+                            {"DBSIZE"}}) {
+      EXPECT_THAT(scenario.CallOwner(command), HasSubstr("LOADING")) << command.front();
+      EXPECT_THAT(scenario.CallReplica(command), HasSubstr("LOADING")) << command.front();
+    }
+  };
+  const auto writer = ShardWriter::Create(scenario.client_machine(), scenario.BeginAndAttach(),
+                                          SlotSet::All(), /*layout_digest=*/0)
+                          .value();
+  expect_loading();
+  for (const std::string_view value : {"first", "second"}) {
+    writer->ResetProgress();
+    ASSERT_TRUE(scenario.Run(writer->BeginSnapshot()));
+    writer->LoadCommand(scenario.slot(), std::array<std::string_view, 3>{"SET", key, value});
+    ASSERT_TRUE(scenario.Run(writer->CommitProgress()));
+    expect_loading();
+    ASSERT_TRUE(scenario.Run(writer->EndSnapshot(ImportPhase::kFollowing, 0, 0)));
+    EXPECT_EQ(scenario.CallOwner({"GET", key}), value);
+    EXPECT_EQ(scenario.CallOwner({"DBSIZE"}), "1");
+  }
+  ASSERT_TRUE(scenario.Run(writer->DeleteAllKeys(/*offset=*/1)));
+  EXPECT_EQ(scenario.CallOwner({"EXISTS", key}), "0");
 }
 
 TEST(FollowingScenario, CorrectedClockExpiresNothing) {
@@ -199,6 +237,7 @@ TEST(FollowingScenario, WriteDuringTheBeginIsKeptOrRefused) {
     ++(is_written ? kept_count : refused_count);
     EXPECT_EQ(scenario.FetchStatus().GetSlots(SessionState::kFollowing),
               is_written ? SlotSet() : SlotSet::All());
+    if (!is_written) ASSERT_TRUE(scenario.Finish());
     EXPECT_EQ(scenario.CallKeyOwner({"EXISTS", key}), is_written ? "1" : "0");
   }
   EXPECT_GT(kept_count, 0);
@@ -217,7 +256,7 @@ TEST(FollowingScenario, AbortDeletesTheKeysAndAllowsAnotherImport) {
   const auto second = scenario.BeginAndAttach();
   EXPECT_EQ(second->GetAttachedPosition(scenario.slot()), "");
   EXPECT_EQ(scenario.Apply(*first, {{"INCR", key}}).error().code, ErrorCode::kConflict);
-  ASSERT_TRUE(scenario.Apply(*second, {{"INCR", key}}));
+  ASSERT_TRUE(scenario.Apply(*second, {{"INCR", key}}, "second"));
   EXPECT_EQ(scenario.CallKeyOwner({"GET", key}), "1");
 }
 
@@ -261,7 +300,7 @@ TEST(FollowingScenario, FailingTransactionStopsTheWriterAndHasNoEffect) {
 TEST(FollowingScenario, TransactionWhoseReplyIsLostCommitsOnce) {
   FollowingRun scenario("lost reply");
   const std::string key = scenario.MakeKey("k");
-  const auto writer = scenario.BeginAndAttach();
+  const auto writer = scenario.BeginAndLoad();
   scenario.faults().RunAtProbe("following.batches_committed", [&](SimulatedNode& node) {
     scenario.InjectFault(FaultKind::kPowerLoss, node, 1s);
   });
