@@ -203,6 +203,30 @@ def test_large_keys_with_tls_and_a_password(cluster, tmp_path):
         assert export.count_reloaded_keys() == 2
 
 
+def test_count_that_the_target_has_cached_is_outdated_by_an_update(cluster, tmp_path, valkey):
+    client, export = cluster.create_client(), Export(cluster, tmp_path, [valkey])
+    keys = [f"visitors:{index}" for index in range(10)]
+    with export.follow() as process:
+        for key in keys:
+            client.execute_command("PFADD", key, *range(5000))
+            # The first edit of a long string logs all of its pages.
+            client.execute_command("PFADD", key, *range(5000, 5100))
+        # It has the size of a HyperLogLog, and must keep its bytes.
+        client.execute_command("SET", "plain", bytes(12_304))
+        wait_until(lambda: valkey.execute_command("EXISTS", "plain", *keys) == 11, "they arrive")
+        cached_counts = [valkey.execute_command("PFCOUNT", key) for key in keys]
+        for key in keys:
+            client.execute_command("PFADD", key, *(f"{key}:{number}" for number in range(5)))
+        client.execute_command("SETRANGE", "plain", 5000, "x")
+        export.request_finish()
+        assert process.wait(60) == 0
+    expected = [client.execute_command("PFCOUNT", key) for key in keys]
+    assert expected != cached_counts
+    assert [valkey.execute_command("PFCOUNT", key) for key in keys] == expected
+    assert valkey.execute_command("GET", "plain") == client.execute_command("GET", "plain")
+    assert export.count_reloaded_keys() == 0
+
+
 def test_key_that_the_target_expires_before_its_renewal_arrives(cluster, tmp_path, valkey):
     export = Export(cluster, tmp_path, [valkey])
     fields = [word for number in range(500) for word in (number, "value")]

@@ -29,6 +29,9 @@ enum class Outcome : uint8_t { kDone, kWrongPosition, kCommandFailed, kHasMoreKe
 // The position has the suffix "!" unless every command has succeeded. A repetition of such a script
 // therefore finds a wrong position, and does not hide the failure. A clear is repeated until the
 // slot is empty, and only then advances the position.
+//
+// The target's PFCOUNT caches its result in the header of a HyperLogLog. The update of a dense one,
+// which has 12,304 bytes, may lack the header's page, so the script marks that result as outdated.
 constexpr std::string_view kScriptBody = R"(
 local call, try, arguments = redis.call, redis.pcall, ARGV
 local kind, expected, position = ARGV[1], ARGV[2], ARGV[3]
@@ -55,6 +58,12 @@ if kind == 'c' then
   call('SET', KEYS[1], position)
   return {0}
 end
+local function invalidate_cardinality(key)
+  local header = call('GETRANGE', key, 0, 15)
+  if header:sub(1, 5) ~= 'HYLL\0' or header:byte(16) >= 128 then return end
+  count_write()
+  call('SETBIT', key, 120, 1)
+end
 local result, index, count = {0}, 4, #arguments
 while index <= count do
   local size, first = arguments[index] + 0, index + 1
@@ -66,6 +75,7 @@ while index <= count do
     count_write()
     reply = try(unpack(arguments, first, index - 1))
   end
+  if size < 0 and name == 'SETRANGE' and reply == 12304 then invalidate_cardinality(key) end
   if not reply or type(reply) == 'table' and (reply.err or name == 'XCLAIM' and #reply == 0) then
     if kind == 'l' then return {2, key, name, reply.err or 'the entry is missing'} end
     if result[#result] ~= key then result[#result + 1] = key end
