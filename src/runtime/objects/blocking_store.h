@@ -33,7 +33,11 @@ class BlockingStore {
   virtual Status DeleteObject(const std::string& name, const std::stop_token& stop) const = 0;
 };
 
-// Each object is a file below `directory`. The file system must support hard links.
+// The object that shows that a directory is the store, and not the mount point below it.
+inline constexpr std::string_view kRootObjectName = "pinkv-archive";
+
+// Each object is a file below `directory`. The file system must support hard links. Once the store
+// has read kRootObjectName, the absence of that object fails calls on others with kUnavailable.
 std::unique_ptr<BlockingStore> MakeDirectoryStore(std::string directory);
 
 // `path` is "BUCKET" or "BUCKET/PREFIX". An empty `endpoint` selects AWS_ENDPOINT_URL, or else the

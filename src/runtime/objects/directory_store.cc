@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <filesystem>
 #include <tuple>
@@ -78,6 +79,7 @@ class DirectoryStore final : public BlockingStore {
   Status CreateObject(const std::string& name, std::string_view content, const SendGate& /*gate*/,
                       const std::stop_token& /*stop*/) const override {
     const fs::path path = root_ / name;
+    RETURN_IF_ERROR(CheckMounted());
     RETURN_IF_ERROR(CreateDirectories(root_ / kTemporaryDirectory));
     std::string temporary_path = root_ / kTemporaryDirectory / "XXXXXX";
     const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
@@ -92,6 +94,7 @@ class DirectoryStore final : public BlockingStore {
     }
     // The creator of an existing name may have been killed before it synced the directory.
     RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+    RETURN_IF_ERROR(CheckMounted(path));
     if (error_number == 0) return {};
     return MakeError(ErrorCode::kAlreadyExists, "{} exists", path.native());
   }
@@ -101,6 +104,11 @@ class DirectoryStore final : public BlockingStore {
     Result<std::string> content = ReadFilePrefix(root_ / name, max_bytes);
     if (!content && content.error().code != ErrorCode::kNotFound) {
       content.error().code = ErrorCode::kUnavailable;
+    }
+    if (name == kRootObjectName) {
+      if (content) has_read_root_object_ = true;
+    } else if (!content) {
+      RETURN_IF_ERROR(CheckMounted());
     }
     return content;
   }
@@ -117,6 +125,7 @@ class DirectoryStore final : public BlockingStore {
     if (error && error.value() != ENOENT) {
       return MakeStoreError(error.value(), "list", root_ / directory);
     }
+    RETURN_IF_ERROR(CheckMounted());
     std::ranges::sort(children);
     return children;
   }
@@ -124,6 +133,7 @@ class DirectoryStore final : public BlockingStore {
   Status DeleteObject(const std::string& name, const std::stop_token& /*stop*/) const override {
     const fs::path path = root_ / name;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeStoreError(errno, "remove", path);
+    RETURN_IF_ERROR(CheckMounted());
     if (fs::path(name).has_parent_path() && rmdir(path.parent_path().c_str()) == 0) {
       RemoveAbandonedTemporaryFiles();
     }
@@ -131,6 +141,23 @@ class DirectoryStore final : public BlockingStore {
   }
 
  private:
+  // A mount may have come and gone while `new_object` was written, so that must be beside the root
+  // object now.
+  Status CheckMounted(const fs::path& new_object = {}) const {
+    if (!has_read_root_object_) return {};
+    const fs::path path = root_ / kRootObjectName;
+    struct stat root_status{};
+    if (stat(path.c_str(), &root_status) != 0)
+      return MakeStoreError(errno, "find the mounted", path);
+    struct stat object_status{};
+    if (new_object.empty() || (stat(new_object.c_str(), &object_status) == 0 &&
+                               object_status.st_dev == root_status.st_dev)) {
+      return {};
+    }
+    return MakeError(ErrorCode::kUnavailable, "{} was remounted while {} was written",
+                     root_.native(), new_object.native());
+  }
+
   // An error leaves a file for the next call.
   void RemoveAbandonedTemporaryFiles() const {
     const auto max_time = fs::file_time_type::clock::now() - kMaxTemporaryAge;
@@ -142,6 +169,7 @@ class DirectoryStore final : public BlockingStore {
   }
 
   fs::path root_;
+  mutable std::atomic<bool> has_read_root_object_ = false;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/async/combinators.h"
+#include "runtime/objects/blocking_store.h"
 #include "storage/files/section_directory.h"
 
 namespace pinkv::archive {
@@ -17,6 +18,7 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kRequestTimeout = 2min;
 constexpr uint64_t kMinWriteBytesPerSecond = 256 * kKiB;
 // Below the time between two log objects, and long enough for the parts of a file to share a check.
+static_assert(kRootName == kRootObjectName);
 constexpr Duration kRootCheckInterval = 1s;
 constexpr uint64_t kHeaderReadBytes = 16 * kKiB;
 constexpr size_t kMaxInlineComputationBytes = 64 * kKiB;

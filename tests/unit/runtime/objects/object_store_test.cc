@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 
 #include "runtime/async/combinators.h"
@@ -74,6 +75,27 @@ TEST_F(DirectoryStoreTest, OneOfConcurrentCreationsSucceeds) {
   Unwrap(runtime_->RunTask(RunConcurrently(*runtime_, 16, 16, create)));
   EXPECT_THAT(created_contents,
               ElementsAre(Unwrap(runtime_->RunTask(store_->ReadObject("a/b/c", kWholeObject)))));
+}
+
+TEST_F(DirectoryStoreTest, AbsentMountTakesNoObjectAndIsNoEmptyStore) {
+  const std::string root_name(kRootObjectName);
+  for (const std::string& name : {root_name, std::string("a/1")}) {
+    Unwrap(runtime_->RunTask(CreateObject(name, "content")));
+  }
+  Unwrap(runtime_->RunTask(store_->ReadObject(root_name, kWholeObject)));
+  const std::filesystem::path mount_point = directory_.path() + "/new";
+  const std::filesystem::path volume = directory_.path() + "/volume";
+  std::filesystem::rename(mount_point, volume);
+  std::filesystem::create_directory(mount_point);
+  EXPECT_EQ(GetErrorCode(runtime_->RunTask(CreateObject("a/2", "2"))), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(runtime_->RunTask(store_->ReadObject("a/1", 1))), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(runtime_->RunTask(store_->ListChildren("a/"))), ErrorCode::kUnavailable);
+  EXPECT_EQ(GetErrorCode(runtime_->RunTask(store_->DeleteObject("a/1"))), ErrorCode::kUnavailable);
+  ASSERT_TRUE(std::filesystem::is_empty(mount_point));
+
+  std::filesystem::rename(volume, mount_point);
+  Unwrap(runtime_->RunTask(CreateObject("a/2", "2")));
+  EXPECT_THAT(ListChildren("a/"), ElementsAre("1", "2"));
 }
 
 TEST_F(DirectoryStoreTest, RejectsBadLocationsAndKeys) {
