@@ -61,9 +61,12 @@ bool LeaseBudget::Account::CanChargeClaims() const {
 }
 
 bool LeaseBudget::Account::CanCharge(uint64_t disk_bytes) const {
-  return disk_bytes <= charged_bytes_ ||
-         (budget_.expected_copies_.empty() &&
-          budget_.SumChargesAndReservations() - charged_bytes_ + disk_bytes <= budget_.cap_bytes_);
+  if (disk_bytes <= charged_bytes_) return true;
+  uint64_t room_bytes = budget_.cap_bytes_;
+  for (const auto& [directory, max_bytes] : budget_.expected_copies_) {
+    room_bytes -= std::min(room_bytes, max_bytes);
+  }
+  return budget_.SumChargesAndReservations() - charged_bytes_ + disk_bytes <= room_bytes;
 }
 
 std::optional<LeaseKey> LeaseBudget::Account::FindVictim() const {
@@ -164,7 +167,13 @@ uint64_t LeaseBudget::GetPinnedBytes() const {
 
 void LeaseBudget::ExpectCopy(const std::string& directory) {
   const std::scoped_lock lock(mutex_);
-  expected_copies_.insert(directory);
+  expected_copies_.emplace(directory, UINT64_MAX);
+}
+
+void LeaseBudget::BoundExpectedCharge(const std::string& directory, uint64_t max_bytes) {
+  const std::scoped_lock lock(mutex_);
+  const auto copy = expected_copies_.find(directory);
+  if (copy != expected_copies_.end()) copy->second = max_bytes;
 }
 
 void LeaseBudget::ForgetCopy(const std::string& directory) {

@@ -13,7 +13,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -132,8 +131,11 @@ class LeaseBudget {
   uint64_t GetRevokedCount() const { return revoked_count_; }
   void CountRevocation() { ++revoked_count_; }
 
-  // Announces a copy whose leases have not been read yet. Until then no charge may rise.
+  // Announces a copy whose leases have not been read yet. Until then a charge may rise only beside
+  // the bound of that copy's charge, which is the whole cap at first.
   void ExpectCopy(const std::string& directory);
+  // Has no effect unless the copy is expected.
+  void BoundExpectedCharge(const std::string& directory, uint64_t max_bytes);
   // The closed copy in `directory` will not be opened again.
   void ForgetCopy(const std::string& directory);
 
@@ -163,7 +165,7 @@ class LeaseBudget {
   mutable std::mutex mutex_;  // Guards the members below and the accounts' members.
   std::vector<Account*> accounts_;
   std::map<std::string, uint64_t> closed_copy_charges_;
-  std::set<std::string> expected_copies_;
+  std::map<std::string, uint64_t> expected_copies_;  // With the bounds of their charges.
   uint64_t cap_bytes_;
   uint64_t disk_limit_bytes_ = UINT64_MAX;
   uint64_t limit_bytes_ = cap_bytes_;  // The lower of the two above.

@@ -5,6 +5,21 @@
 #include "storage/store/store_impl.h"
 
 namespace pinkv {
+namespace {
+
+// Leases are charged for no more than this when a copy opens, because no rewrite is deferred yet.
+uint64_t CountBytesOutsideCheckpoint(const FileRegistry& files,
+                                     const StoredCheckpoint& checkpoint) {
+  std::set<FileId> ids;
+  for (const StoredCheckpoint::Entry& entry : checkpoint.files) ids.insert(entry.id);
+  uint64_t byte_count = files.GetDiskBytes();
+  for (const FileId id : ids) {
+    if (const Result<FileRef> file = files.Find(id)) byte_count -= (*file)->file().size();
+  }
+  return byte_count;
+}
+
+}  // namespace
 
 Task<Result<std::unique_ptr<Store>>> Store::Open(Runtime& runtime, BackgroundScheduler& scheduler,
                                                  DiskSpaceManager& disk_space,
@@ -56,6 +71,9 @@ Task<Status> StoreImpl::DiscardImport(ImportId id) {
 Task<Status> StoreImpl::Recover(DiskSpaceManager& disk_space) {
   CO_RETURN_IF_ERROR(co_await resources_.disk().Attach(disk_space));
   CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await publisher_.Load());
+  // The indexes take minutes to load, during which the leases of the node's other copies grow.
+  disk_space.lease_budget().BoundExpectedCharge(
+      core_.files->directory(), CountBytesOutsideCheckpoint(*core_.files, manifest.checkpoint));
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                       co_await OpenCheckpoint(*core_.files, manifest.checkpoint));
   const bool has_indexes = manifest.state == StoreState::kComplete || !checkpoint.metadata.empty();

@@ -25,5 +25,14 @@ TEST(ClosedCopyBudgetTest, NoChargeRisesWhileACopyIsUnread) {
   EXPECT_TRUE(open.TryCharge({.disk_bytes = 90}));
 }
 
+TEST(ClosedCopyBudgetTest, ChargesRiseBesideTheBoundOfAnUnreadCopy) {
+  LeaseBudget budget(100);
+  budget.ExpectCopy("unread");
+  budget.BoundExpectedCharge("unread", 30);
+  LeaseBudget::Account open(budget, [] {});
+  EXPECT_TRUE(open.TryCharge({.disk_bytes = 70}));
+  EXPECT_FALSE(open.TryCharge({.disk_bytes = 71}));
+}
+
 }  // namespace
 }  // namespace pinkv
