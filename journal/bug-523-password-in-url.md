@@ -9,10 +9,11 @@ although no flag may take a secret. `--url s3://KEY:SECRET@BUCKET` was refused b
 
 **Fix.** A Redis URL with a password is refused, and the error names the file and the variable. A
 store's URL with `@` or `?`, other than a directory's, is refused before any error can quote it.
+`--seed redis://:PASSWORD@HOST` was quoted in the same way, so an endpoint with `@` is refused too.
 
 **Cost.** A command that had the password in `--from` or `--to` needs `--redis-password-file` or
 `PINKV_REDIS_PASSWORD`. The manual never showed that form; one error message did.
 
-**Tests.** `RedisLocationTest.PasswordIsRefusedAndNotQuoted`,
+**Tests.** `PasswordIsRefusedAndNotQuoted` of `RedisLocationTest` and `ParseEndpointTest`,
 `DirectoryStoreTest.UrlWithCredentialsIsRefusedAndNotQuoted` and `test_source_with_tls_and_a_password`,
 which used the URL's password and now uses the file.

@@ -8,6 +8,11 @@
 namespace pinkv {
 
 Result<Endpoint> ParseEndpoint(std::string_view text) {
+  // The other errors quote the text.
+  if (text.contains('@')) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid endpoint: expected HOST:PORT, without a user or a password");
+  }
   const size_t separator = text.rfind(':');
   std::string_view host = text.substr(0, separator);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);

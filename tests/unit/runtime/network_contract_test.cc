@@ -283,6 +283,14 @@ TEST(ParseEndpointTest, AcceptsNamesAndAddresses) {
   EXPECT_EQ(ParseEndpoint(Endpoint{"::1", 1}.ToString()).value(), (Endpoint{"::1", 1}));
 }
 
+TEST(ParseEndpointTest, PasswordIsRefusedAndNotQuoted) {
+  for (const char* text : {"redis://:hunter2@a:1", "user:hunter2@a:1"}) {
+    const Result<Endpoint> endpoint = ParseEndpoint(text);
+    ASSERT_EQ(GetErrorCode(endpoint), ErrorCode::kInvalidArgument) << text;
+    EXPECT_FALSE(endpoint.error().message.contains("hunter2")) << text;
+  }
+}
+
 TEST(ParseEndpointTest, RejectsMalformedText) {
   for (const char* text :
        {"", "a", "a:", ":1", "[]:1", "a:65536", "a:-1", "a:1x", "a b:1", "http://a:1"}) {
