@@ -15,3 +15,6 @@ The archive's cursor now has the retired slots, twice a second.
 Cost: a field of level 6. With a source of version 0.5, a standby that has missed the record needs
 that source stopped, and `promote` without `--force`. Test:
 `PromotionScenario.RepetitionWaitsForSlotsThatAreOutdatedSinceTheMark`.
+
+The tester's script cut the source off before the first command, which now refuses before its mark.
+`repeated_promotion_opens_outdated_slots.py` cuts it off at the mark, and still fails on 0.5.

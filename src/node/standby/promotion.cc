@@ -19,6 +19,8 @@ constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kQuietTime = 3500ms;
 // A planned switch gives up if the standby has waited so long for the source's next log object.
 constexpr Duration kSilenceTimeout = 30s;
+// A standby repeats a failed load within a minute.
+constexpr Duration kLoadFailureTimeout = 2min;
 
 // Those that a shard owns whose log is longer in `later`. Nullopt if there is no such shard.
 std::optional<SlotSet> FindAdvancedSlots(const Catalog& earlier, const Catalog& later) {
@@ -93,11 +95,13 @@ class Promotion {
   using Predicate = std::function<Task<Result<bool>>()>;
 
   std::string DescribeNextSteps() const {
-    const std::string steps = fmt::format(
-        "Repeat the command{}{}.", options_.waits ? "" : ", with --wait if the standby is behind",
-        options_.is_forced
-            ? ", or with --accept-data-loss if the old cluster or a part of it is gone"
-            : "");
+    std::string steps = fmt::format("Repeat the command{}.",
+                                    options_.waits ? "" : ", with --wait if the standby is behind");
+    if (options_.is_forced) {
+      steps += " Add --accept-data-loss if the old cluster or a part of it is gone.";
+    } else if (!options_.accepts_data_loss && !status_.unloadable_slots.empty()) {
+      steps += " `--force --accept-data-loss` opens the slots that cannot be loaded as they are.";
+    }
     if (!may_be_marked_) return "Nothing has changed. " + steps;
     return fmt::format(
         "This cluster takes no writes yet, and the old one stops its own once it reads the "
@@ -167,7 +171,7 @@ class Promotion {
     co_await runtime_.SleepUntil(start_time + kQuietTime);
     CO_ASSIGN_OR_RETURN(Catalog catalog, co_await LoadWholeCatalog());
     if (!is_marked_) {
-      if (!options_.is_source_partly_lost && FindAdvancedSlots(first_catalog, catalog)) {
+      if (!options_.accepts_data_loss && FindAdvancedSlots(first_catalog, catalog)) {
         co_return MakeError(ErrorCode::kInvalidArgument,
                             "the archive still advances, so its cluster is running; --force stops "
                             "that cluster's writes, and --detach leaves it alone");
@@ -194,10 +198,17 @@ class Promotion {
   Task<Status> CatchUpWithCatalog(const Catalog& catalog, MonotonicTime deadline) {
     const ArchiveEnd end(catalog);
     const auto is_at_end = [&](const auto& entry) {
-      return status_.unloadable_slots.Contains(entry.first) ||
+      return (options_.accepts_data_loss && status_.unloadable_slots.Contains(entry.first)) ||
              end.FindContinuation(entry.first, entry.second) == Continuation::kNone;
     };
+    MonotonicTime load_deadline = kNoDeadline;
     const auto has_caught_up = [&]() -> Task<Result<bool>> {
+      if (!options_.accepts_data_loss && !status_.unloadable_slots.empty()) {
+        load_deadline = std::min(load_deadline, runtime_.Now() + kLoadFailureTimeout);
+        if (runtime_.Now() >= load_deadline) {
+          co_return MakeError(ErrorCode::kTimeout, "{}", DescribeLag(status_));
+        }
+      }
       CO_ASSIGN_OR_RETURN(const bool has_read_logs, HasReadLogs(status_, catalog));
       co_return IsIdle(status_) &&
           has_read_logs&& std::ranges::all_of(status_.positions, is_at_end);

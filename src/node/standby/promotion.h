@@ -17,7 +17,8 @@ struct PromotionOptions {
   bool waits = false;      // Otherwise it fails unless the standby catches up within 10 s.
   std::function<void(const StandbyStatus&)> report_wait{};  // Called every few seconds.
   // Without `is_forced`: a part of the source may be running, and only that part must confirm.
-  bool is_source_partly_lost = false;
+  // Slots whose load has failed keep their old data.
+  bool accepts_data_loss = false;
 };
 
 // Marks the archive, waits until the standby has all of it, and opens the slots. Returns the last

@@ -128,7 +128,7 @@ Task<Result<StandbyStatus>> MarkAndPromote(const ClusterAccess& cluster,
       {.is_forced = arguments.is_forced && !arguments.accepts_data_loss,
        .waits = arguments.waits,
        .report_wait = report_wait,
-       .is_source_partly_lost = arguments.accepts_data_loss});
+       .accepts_data_loss = arguments.accepts_data_loss});
 }
 
 Task<Status> RunPromote(ClusterClient& client, const ClusterAccess& cluster,

@@ -128,6 +128,36 @@ TEST(PromotionScenario, RepetitionWaitsForSlotsThatAreOutdatedSinceTheMark) {
   EXPECT_EQ(regions.IncrementStandby(), "2");
 }
 
+TEST(PromotionScenario, WaitsForALoadThatHasFailed) {
+  for (const bool is_repaired : {true, false}) {
+    PromotionScenario regions(fmt::format("failed load, repaired: {}", is_repaired));
+    Scenario& source = regions.source();
+    const UnixMillis time = source.client_machine().GetUnixTime();
+    regions.RunFor(4s);
+    regions.BlockRequests(regions.standby(), [](const BucketRequest&) { return true; });
+    ASSERT_TRUE(ArchiveClient(source).Restore({.time = time}));
+    ASSERT_EQ(regions.IncrementSource(), "1");
+    ArchiveClient(source).WaitUntilRestorable();
+    regions.DestroySource();
+    regions.RunFor(1s);
+    const auto intact_objects = source.bucket().objects;
+    for (auto& [name, content] : source.bucket().objects) {
+      if (name.contains("/files/")) content = "damaged";
+    }
+    regions.UnblockRequests();
+    regions.RunFor(70s);
+    if (is_repaired) {
+      source.bucket().objects = intact_objects;
+      EXPECT_EQ(regions.RunPromotion({.waits = true}), "OK");
+      EXPECT_EQ(regions.IncrementStandby(), "2");
+    } else {
+      EXPECT_THAT(regions.RunPromotion({.waits = true}),
+                  AllOf(HasSubstr("has outdated slots"), HasSubstr("--accept-data-loss")));
+      EXPECT_EQ(regions.RunPromotion({.waits = true, .accepts_data_loss = true}), "OK");
+    }
+  }
+}
+
 TEST(PromotionScenario, LostSourceNeedsNoConfirmationButCannotGiveOne) {
   PromotionScenario regions("forced without a source");
   regions.DestroySource();
@@ -149,9 +179,8 @@ TEST(PromotionScenario, PartlyLostSourceKeepsTheWritesOfItsRunningShards) {
     const std::string reply = regions.IncrementSource();
     if (!reply.contains("READONLY")) last_value = reply;
   };
-  ASSERT_EQ(
-      DescribeResult(regions.Run(regions.Promote({.is_source_partly_lost = true}), increment)),
-      "OK");
+  ASSERT_EQ(DescribeResult(regions.Run(regions.Promote({.accepts_data_loss = true}), increment)),
+            "OK");
   EXPECT_EQ(regions.standby().CallPrimary({"INCRBY", regions.key, "0"}), last_value);
 }
 
