@@ -56,17 +56,32 @@ its own advertised address who answers, before it registers or starts without et
 `tests/model/reconfiguration.pml` identifies a copy with a Spin process throughout, and its searches
 with restarts already take tens of millions of states. `tests/model/incarnation.pml` therefore
 abstracts the election further, and adds a second machine, outdated records and late registrations.
-`WEAKEN_IGNORE_INCARNATIONS` is the old protocol, and loses a write in 29 steps.
+`WEAKEN_IGNORE_INCARNATIONS` is the old protocol, and loses a write.
 
-`tests/model/CMakeLists.txt` has the searches, each with one election and one write.
+No search found a violation. Each has one election and one write. In all but the first, the candidate
+is the copy with the old disk, and stands after the last start.
 
-Not covered: liveness, two replaced processes in one shard (two rolled-back disks), an etcd rollback,
+| Search | States |
+| --- | --- |
+| A second process, and any candidate | 329,211 |
+| A second process, a demotion and a promotion | 669,267 |
+| A registered second process, and a member that restarts twice | 814,418 |
+| A second process without etcd, and two restarts of the other members | 6,031,017 |
+| An orderly stop and two starts | 976,277 |
+| The same, and the replacement of a voter | 2,086,361 |
+| A stop, its proof, a member's restart, and a second process without etcd | 10,223,301 |
+
+Without those restrictions, one restart beside a second process exceeded 4 GiB at 19 million states.
+The weakening of the second round first had no counterexample, because it needs two restarts.
+
+Not covered: liveness, a second election, two replaced processes in one shard (two rolled-back disks), an etcd rollback,
 and a change of the voters that is logged but not swapped, which is only reasoned.
 
 ## Cost
 
-- Each start of a copy takes one more write to etcd, and one more round trip to each member. Each start
-  of a node writes its record. While etcd refuses writes, a node starts as if etcd were down.
+- Each start of a copy takes one more write to etcd, and in a shard that has had a start without
+  etcd, one more round trip to each member. Each start of a node writes its record. While etcd
+  refuses writes, a node starts as if etcd were down.
 - The hot path gains one lookup in a map of three entries for each stream message.
 - A process can exit although no second one runs, if it has started without etcd and its predecessor's
   registration had reached no other member. Its next start succeeds.
