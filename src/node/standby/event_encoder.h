@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/slots.h"
 #include "streaming/changes/change.h"
@@ -36,8 +37,19 @@ class EventEncoder final : public changes::ChangeSink {
  private:
   static constexpr size_t kMaxBatchBytes = 4 * kMiB;
 
+  // An XCLAIM that further pending entries can join. Each command also rewrites its consumer and
+  // group, so one per entry would change more members than the source's command did.
+  struct OpenClaim {
+    std::vector<std::string> arguments;  // Without the ids.
+    std::vector<std::string> ids;
+  };
+
   struct OpenSlot {
+    void AddClaim(const changes::Change& change);
+    void EndClaim();
+
     std::string commands;
+    OpenClaim claim{};                                                  // It follows `commands`.
     std::map<std::string, std::string, std::less<>> temporary_names{};  // Of the latest fills.
     size_t creation_count = 0;
   };

@@ -229,7 +229,13 @@ Task<Status> HandleSetWithExpiry(CommandContext& context) {
     updated.expiry = field && request.options.keeps_deadlines
                          ? field->expiry
                          : request.deadline.value_or(kNoExpiry);
-    if (!has_passed) CO_RETURN_IF_ERROR(hash.Write(field, updated));
+    // A standby repeats HEXPIRE with this command, and must not change more members than that.
+    const bool keeps_value = context.transaction.is_following() && field &&
+                             field->value == updated.value && updated.expiry != kNoExpiry;
+    if (!has_passed) {
+      CO_RETURN_IF_ERROR(keeps_value ? hash.SetFieldDeadline(*field, updated.expiry)
+                                     : hash.Write(field, updated));
+    }
     if (has_passed && field) hash.Remove(*field);
     CO_RETURN_IF_ERROR(co_await PaceLoop(context, CountIterations(updated.value)));
   }

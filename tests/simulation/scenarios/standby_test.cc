@@ -72,6 +72,32 @@ TEST(StandbyScenario, ExpiresOnlyWhatTheSourceHas) {
   EXPECT_THAT(regions.standby().RunAdminCommand({"status"}), Not(HasSubstr("standby_lagging")));
 }
 
+TEST(StandbyScenario, RepeatsALargeDeliveryOrFieldExpiryWithoutALoad) {
+  TwoRegions regions("large commands");
+  Scenario& source = regions.source();
+  const std::string stream = regions.MakeKey("stream");
+  const std::string hash = regions.MakeKey("hash");
+  const std::string script = R"(for i = ARGV[1], ARGV[1] + 4999 do
+      redis.call('XADD', KEYS[1], '*', 'field', i) redis.call('HSET', KEYS[2], i, i) end)";
+  Strings expire = {"HEXPIRE", hash, "3600", "FIELDS", "60000"};
+  for (int index = 0; index < 60'000; ++index) {
+    expire.push_back(std::to_string(index));
+    if (index % 5000 != 0) continue;
+    CallShard(source, source.GetOwner(), {"EVAL", script, "2", stream, hash, expire.back()});
+  }
+  CallShard(source, source.GetOwner(), {"XGROUP", "CREATE", stream, "group", "0"});
+  regions.StartAndLoad();
+  ASSERT_EQ(CallShard(source, source.GetOwner(), expire), Strings(60'000, "1"));
+  CallShard(source, source.GetOwner(),
+            {"XREADGROUP", "GROUP", "group", "c", "STREAMS", stream, ">"});
+  regions.WaitUntilCaughtUp();
+  EXPECT_EQ(regions.standby().GetProbeCount("standby.slots_outdated"), 0);
+  for (const Strings& command : {Strings{"XPENDING", stream, "group"},
+                                 Strings{"HPEXPIRETIME", hash, "FIELDS", "2", "0", "59999"}}) {
+    EXPECT_EQ(regions.standby().CallPrimary(command), source.CallPrimary(command));
+  }
+}
+
 TEST(StandbyScenario, FollowsAFlushAndLoadsAgainAfterAGapOrARestore) {
   TwoRegions regions("resets");
   Scenario& source = regions.source();
