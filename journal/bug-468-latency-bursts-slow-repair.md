@@ -4,7 +4,8 @@ Found by an independent tester (model), limits. Open; no fix has been attempted.
 
 **How it shows.** The primary's link has 8 ms more latency for 0.4 s of every 2 s, unrelated to the
 repair. The repair runs at 12 MB/s instead of 39 to 46. At that rate a shard of 150 GB has two
-copies for 3.5 hours.
+copies for 3.5 hours. Five later runs of that pattern had 26 to 38 MB/s, two of them on 0.5. So the
+test has a burst every second, which gave 9 MB/s.
 
 **Suspected cause,** from reading. `RepairFloor::RecordDelay` lowers the floor by a quarter after
 any two delayed windows, and raises it by only 1 MB/s per second.

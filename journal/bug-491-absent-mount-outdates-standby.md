@@ -1,18 +1,17 @@
-# Bug 491: a mount that is absent for 20 s makes a standby load everything again
+# Bug 491: a mount that was absent for 20 s made a standby load everything again
 
-Found by an independent tester (model), outside contracts. Open; no fix has been attempted.
+Found by an independent tester (model), outside contracts. Fixed.
 
-**How it shows.** The standby's mount point is empty for 20 s. It marks 16,195 slots as outdated and
-loads them again; until then `promote --force` refuses. A mount that fails with an error does no
-harm.
+**How it showed.** The standby's mount point was empty for 20 s. It marked 16,195 slots as outdated
+and loaded them again; until then `promote --force` refused. A mount that failed with an error did
+no harm.
 
-**Suspected cause,** from reading. `LogPrefetcher::RunStep` reports a missing object as data loss
-without checking that the archive's root exists.
+**Cause.** The store reported the next log object as missing, which `LogPrefetcher::RunStep` takes
+for a gap.
 
-**Proposed fix.** Reading the root, uncached, before reporting a missing object.
+**Fix.** That of [bug 536](bug-536-remount-hides-objects.md): an absent mount is a transient error.
 
-**Tempting, but wrong** (reasoned). Retrying every missing object would make a standby wait for ever
-after a real gap.
+**Rejected, by reasoning.** Retrying every missing object would make a standby wait for ever after a
+real gap.
 
-**Test.** `tests/known_bugs/cases/absent_mount_outdates_standby.py`, an expected failure that may
-miss, because it depends on timing or load.
+**Test.** `tests/known_bugs/cases/absent_mount_outdates_standby.py`, which fails on 0.5.

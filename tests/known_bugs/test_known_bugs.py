@@ -37,7 +37,7 @@ class BrokenPromiseError(Exception):
 
 
 LOAD_DEPENDENT_TABLE = "load_dependent_cases.tsv"
-# The longest cases start first.
+# The longest cases start first. They alternate with short ones, since each worker takes two rows.
 TABLE_MARKS = {
     LOAD_DEPENDENT_TABLE: [pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug")],
     "cases.tsv": [pytest.mark.xfail(raises=BrokenPromiseError, reason="open bug", strict=True)],

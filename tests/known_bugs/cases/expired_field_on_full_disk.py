@@ -15,7 +15,7 @@ from multi_host_cluster import MIB, MultiHostCluster, mount_disks, run_script, w
 
 FIELD_COUNT = 3000
 TTL_SECONDS = 20
-FREE_BYTES = 4 * MIB
+FREE_BYTES = 2 * MIB
 
 
 def check_promise(arguments):

@@ -3,7 +3,7 @@
 A shard of about 900 MB takes 2,000 writes/s. Every link allows 500 Mbit/s, and no disk is
 throttled.
 Trigger: a replica is killed and drained, while the primary's link has 8 ms more latency for 0.4 s
-of every 2 s, as with a busy hypervisor. Those bursts do not depend on the repair.
+of every second, as with a busy hypervisor. Those bursts do not depend on the repair.
 Expected: the files arrive at 24 MB/s or more, which is half of the promised rate.
 Actual: each burst counts as a saturated link, and the repair's floor sinks toward 8 MB/s.
 The control has no bursts.
@@ -75,7 +75,7 @@ def check_promise(arguments):
         first = last = wait_until(get_progress, "the repair has received data", interval=0.25)
         start_time = time.monotonic()
         while (
-            last["bytes_done"] < 0.95 * last["bytes_total"] and time.monotonic() < start_time + 60
+            last["bytes_done"] < 0.95 * last["bytes_total"] and time.monotonic() < start_time + 30
         ):
             time.sleep(1)
             last = get_progress()

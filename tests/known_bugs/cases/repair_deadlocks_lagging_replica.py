@@ -7,43 +7,15 @@ Actual: the replica never applies another record. The damaged runs block its mer
 waits for fewer runs, and the repair waits for the applier. The control flips no bit.
 """
 
-import random
 import time
-from contextlib import suppress
 
-from harness.resp import ReplyError
-from multi_host_cluster import MultiHostCluster, flip_bits, log_message, run_script
+from multi_host_cluster import MultiHostCluster, log_message, run_script
+from range_damage import damage_new_files, write_fields
 
 BACKLOG_MIB = 120
-DAMAGED_FILE_COUNT = 12
-DAMAGE_INTERVAL_SECONDS = 0.15
 STALL_TIMEOUT_SECONDS = 30
 ROUND_COUNT = 3
 LAST_ROUND_START_SECONDS = 130
-
-
-def write_fields(cluster, size_mib):
-    with cluster.connect_to_primary(0) as connection:
-        for _ in range(size_mib * 5):
-            pairs = [(random.random(), random.randbytes(1000)) for _ in range(200)]
-            fields = [part for pair in pairs for part in pair]
-            while isinstance(connection.execute_pipeline([("HSET", "h", *fields)])[0], ReplyError):
-                time.sleep(0.1)
-
-
-def damage_new_files(directory, known_paths):
-    """Flips one bit in each of DAMAGED_FILE_COUNT complete range files outside `known_paths`."""
-    damaged_count, deadline = 0, time.monotonic() + 15
-    while damaged_count < DAMAGED_FILE_COUNT and time.monotonic() < deadline:
-        time.sleep(DAMAGE_INTERVAL_SECONDS)
-        with suppress(FileNotFoundError, IndexError, ValueError):
-            # The newest file may still be incomplete.
-            path = sorted(directory.glob("*.range"), key=lambda item: item.stat().st_mtime)[-2]
-            if path not in known_paths:
-                flip_bits(path, path.stat().st_size // 2)
-                known_paths.add(path)
-                damaged_count += 1
-    return damaged_count
 
 
 def wait_for_catch_up(cluster, node):

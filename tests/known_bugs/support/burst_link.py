@@ -13,7 +13,7 @@ from collections import deque
 from contextlib import suppress
 from pathlib import Path
 
-DELAY_SECONDS, BURST_SECONDS, PERIOD_SECONDS = 0.008, 0.4, 2
+DELAY_SECONDS, BURST_SECONDS, PERIOD_SECONDS = 0.008, 0.4, 1
 
 
 def forward_frames(first, second, flag_path):
