@@ -292,9 +292,11 @@ TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
     regions.source().bucket().faults = {.max_latency = random.DrawDuration(20ms, 300ms),
                                         .refusal_probability = 0.03,
                                         .lost_reply_probability = 0.03};
+    std::optional<Duration> mark_read_time;
     if (variant % 4 == 1) {
-      regions.BlockRequests(regions.source(), [](const BucketRequest& request) {
-        return request.name.ends_with("/promotion") && request.elapsed < 8s;
+      regions.BlockRequests(regions.source(), [&](const BucketRequest& request) {
+        return request.name.ends_with("/promotion") &&
+               regions.source().GetElapsedTime() < mark_read_time.value_or(1h);
       });
     }
     std::set<std::string> acknowledged;
@@ -323,6 +325,7 @@ TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
                (attempt == 0 && variant % 4 == 0 && regions.IsMarked());
       });
     }
+    mark_read_time = regions.source().GetElapsedTime() + 15s;
     regions.source().faults().HealPermanently();
     regions.standby().faults().HealPermanently();
     if (regions.FetchStatus().state != standby::StandbyStatus::State::kPromoted) {
@@ -333,6 +336,7 @@ TEST(PromotionScenario, InterruptedSwitchKeepsEveryWriteAndOneWritableCluster) {
     regions.source().WaitUntilSettled();
     regions.standby().WaitUntilSettled();
     write_to_both();
+    regions.UnblockRequests();
     EXPECT_TRUE(is_standby_writable);
     EXPECT_THAT(CallShard(regions.standby(), regions.GetOwner(regions.standby()),
                           {"SMEMBERS", regions.key}),
