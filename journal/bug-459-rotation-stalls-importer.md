@@ -16,4 +16,5 @@ of fetching the layout, and `HandleReply` treats a refused login as unavailabili
 **Tempting, but wrong** (reasoned). A sentence in the runbook would leave the error hidden, and rule
 out rotations during an import of days.
 
-**Test.** `tests/known_bugs/cases/rotation_stalls_importer.py`, an expected failure.
+**Test.** `tests/known_bugs/cases/rotation_stalls_importer.py`, an expected failure that may miss,
+because it depends on timing or load.

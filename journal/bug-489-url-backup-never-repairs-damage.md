@@ -14,4 +14,5 @@ damage, and succeed.
 **Tempting, but wrong** (reasoned). Ignoring the error would let a backup omit lost keys without
 saying so.
 
-**Test.** `tests/known_bugs/cases/url_backup_never_repairs_damage.py`, an expected failure.
+**Test.** `tests/known_bugs/cases/url_backup_never_repairs_damage.py`, an expected failure that may
+miss, because it depends on timing or load.

@@ -14,4 +14,5 @@ whenever it saves no cursor file.
 **Tempting, but wrong** (reasoned). Renewing it after a gap or an invalid cursor too would keep log
 that the reader cannot use.
 
-**Test.** `tests/known_bugs/cases/changes_reader_loses_its_log.py`, an expected failure.
+**Test.** `tests/known_bugs/cases/changes_reader_loses_its_log.py`, an expected failure that may
+miss, because it depends on timing or load.

@@ -14,4 +14,5 @@ needs a confirmed time.
 **Tempting, but wrong** (reasoned). With the raw clock, one jump would move a stream's IDs into the
 future permanently.
 
-**Test.** `tests/known_bugs/cases/streams_stop_while_time_is_unconfirmed.py`, an expected failure.
+**Test.** `tests/known_bugs/cases/streams_stop_while_time_is_unconfirmed.py`, an expected failure
+that may miss, because it depends on timing or load.
