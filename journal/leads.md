@@ -129,3 +129,56 @@ From a review by a model. See `review-of-archive.md`.
 | The user `node` can run FLUSHALL | Fixed |
 | The documents contradict each other, or promise too little | Contradictions were resolved in commit 942de74. Not examined one by one. |
 | Small differences from Valkey are unlisted: error texts, field order after RESTORE, Lua details and the fields of CLIENT LIST | Not examined |
+
+## Open leads in 0.5 and 0.6
+
+Independent testers (models) reported these at 292c9e82 or 758ae164, except the first, which remains of [bug 420](bug-420-backup-of-garbage-displaces-the-good-one.md). Those from 292c9e82 were not
+checked again after the fixes.
+
+### Backups, standbys and cutovers
+
+| Lead | Evidence |
+| --- | --- |
+| A backup from before a mass deletion is pruned once the data has regrown to half of it | The documented rule. It cannot tell new data from a restore. |
+| A backup to a URL during which a shard is recovered counts as later than the loss, and is pruned | By reading |
+| An announcement of deletions refuses restores of intact backups if the store fails every DELETE, or for days if its pass was interrupted while the clocks were ahead | By reading |
+| A store without a free block is not pruned after a lower `--log-retention` | Seen in both versions |
+| `flush` and `restore` cannot resolve a change on a shard that was removed meanwhile | By reading |
+| `recover-shard` on a promoted cluster, from a copy older than the promotion, makes that shard follow the old archive again | By reading |
+| A retirement within milliseconds of `standby start --replace` leaves two sessions, and no command ends the lower one | By reading |
+| With the source gone, `AbandonOldestTracks` may keep blaming a shard whose log merely ends first, so `promote --wait` never ends | By reading |
+| A standby that starts while its source imports has lost slots, although `archive start --wait` and `standby start --wait` succeed | Seen. They answered `ERR data loss` until a retry of the load, over 10 s later. |
+| If the source is lost before a migration's handoff is archived, an export has fewer writes than a standby | The export warns |
+| An export to Redis 7.4 or 8 stops at a field deadline that is too large for Redis. Redis 8 lowers a group's `entries-read`. | Seen |
+| If an export's target primary is silent for 2 s, `CheckEvictions` reads its replica, and an old `evicted_keys` loads everything again | By reading |
+| With `--match`, a large key that is renamed into the pattern gives a `rename` line without its members. The feed's `reset` line has no id. | By reading |
+| An import with `--scan` may keep a part of a key that the source evicts. Its check for geospatial data runs only at the start. | By reading |
+
+### Cluster
+
+| Lead | Evidence |
+| --- | --- |
+| A reset of the only connection to another zone lets writes commit within one zone at once (`IsVoterKeepingUp`) | By reading |
+| An old process that still waits to start can outrank its successor, which then exits | 1 of 30 histories, without a loss |
+| On two hosts, a second wipe of the remote node, just after its new copy became a voter, makes the shard wait for a declaration | 1 run; 0.5 passed 1. Two losses are outside the assumptions. |
+| `FetchLog` can wait in `WriteThrottle::Admit` on a candidate with a stuck applier, which vetoes the others | By reading |
+| Only the disk limits a voter's unapplied log, and a failed replica is not demoted while that voter is `kBehind` | By reading |
+| Writes paused for 3 to 8.5 s in most runs with link delays of 20 to 600 ms, and once for 3.2 s without them | The causes were not separated |
+| Continuous long commands keep `status` unhealthy with `writes_stalled` | Seen |
+| A write that is too large for the disks ends in a handover and `MOVED`, so a client repeats it on each copy | Seen once |
+
+### Clients and commands
+
+| Lead | Evidence |
+| --- | --- |
+| A Lua fiber that resumes on another thread installs a dead signal handler | Real by reading. 1,057 long scripts caused no crash, but no move of a loop was confirmed. |
+| A client that calls `shutdown` before it closes with an unread null reply may end its watch | No stock client is known to repeat that block |
+| phpredis' block on two shards commits the first part before it throws for the second; on 0.5 neither ran | A trace shows the first EXEC succeed |
+| redis-py with replica reads raises `IndexError` after moves | 4.3 in both versions, and 7.4 twice in one run |
+
+### Not tried
+
+- A missing sync of a directory during a full sync, which an ext4 shutdown cannot show.
+- `recover-shard` after orderly stops, and an orderly stop beside a member with a full disk.
+- Bug 550 with three copies and one old disk, or with a replacement that is still syncing.
+- Sentinel, and an import or a feed over S3 or TLS.
