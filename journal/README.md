@@ -131,6 +131,7 @@ today's.
 - [`cmsgpack`, `struct` and the settings of `cjson`](lua-libraries.md)
 - [Lua scripts on an event loop](lua-scripts.md)
 - [APPEND and SETRANGE on long strings](paged-strings.md)
+- [The end of a refused pipeline](pipeline-order.md)
 - [One port per shard copy](port-per-copy.md)
 - [Pub/sub](pub-sub.md)
 - [Unions, intersections and differences](set-algebra.md)
@@ -163,6 +164,7 @@ today's.
 - [The export to Redis](export.md)
 - [Slots that follow an outside source](following.md)
 - [Importing from a live Redis](import.md)
+- [Proving that a reader has the last write](log-barrier.md)
 - [A standby cluster](standby.md)
 
 ## Operations
@@ -227,6 +229,7 @@ today's.
 - [Changes by release](changes-by-release.md)
 - [What the fixes since 0.3.0 cost](cost-of-fixes.md)
 - [What the restructuring and the fixes since 29e7a7d cost](cost-of-level-5.md)
+- [What the fixes of lost data since 292c9e82 cost](cost-of-the-loss-fixes.md)
 - [Measurements of releases 0.1 to 0.5](earlier-measurements.md)
 - [A benchmark in the shape of the fleet](fleet-benchmark.md)
 - [Where a leaderboard's time goes at format level 5](leaderboard-profile.md)
@@ -619,3 +622,154 @@ today's.
 - [391: a congested port held all replies of a multiplexer](bug-391-congested-port-holds-a-multiplexers-replies.md)
 - [392: an immediate retry was refused again](bug-392-immediate-retry-is-refused-again.md)
 - [393: a standby keeps the keys that expired during an outage](bug-393-standby-keeps-keys-that-expired-in-an-outage.md)
+- [394: a replaced process kept its vote](bug-394-resumed-process-keeps-its-vote.md)
+- [395: a node that was restored at another address voted twice](bug-395-restored-node-votes-twice.md)
+- [396: a volume that vanished under a running node reopened empty](bug-396-vanished-volume-reopens-empty.md)
+- [397: an empty mount point counted as the lost disk](bug-397-empty-mount-point-counts-as-lost-disk.md)
+- [398: copies without their log files opened at their last checkpoint](bug-398-missing-log-opens-as-empty.md)
+- [399: a late stop record escaped its claim](bug-399-late-stop-record.md)
+- [400: a former member vouched for an old disk](bug-400-former-member-vouches.md)
+- [401: during an upgrade, `recover-shard` gave two primaries](bug-401-unfenced-recovery-during-upgrade.md)
+- [402: a resumed VM acknowledged writes after `recover-shard`](bug-402-paused-primary-outlives-recovery.md)
+- [403: after a restore of all volumes, migrated slots had no owner](bug-403-rollback-of-all-volumes.md)
+- [404: one missed probe made a drain put all voters on one host](bug-404-missed-probe-drains-to-one-host.md)
+- [405: after a loss in its last block, a stream acknowledged entries that nobody could read](bug-405-stream-accepts-unreadable-entries.md)
+- [406: a refused block on another slot was repeated without its WATCH](bug-406-refused-block-loses-its-watch.md)
+- [407: over TLS, a closed waiter popped a job](bug-407-tls-waiter-consumes-after-close.md)
+- [408: a closed waiter with unread requests popped a job](bug-408-close-behind-unread-input.md)
+- [409: Celery lost jobs after a planned move](bug-409-abandoned-watch-loses-celery-jobs.md)
+- [410: phpredis took a refusal for `false`](bug-410-phpredis-takes-a-refusal-for-false.md)
+- [411: Celery crashed and lost jobs in an overload](bug-411-celery-loses-jobs-in-an-overload.md)
+- [412: XREAD BLOCK on a replaced replica missed entries](bug-412-replaced-replica-ignores-waiter.md)
+- [413: a replaced replica kept subscriptions of a slot that had left](bug-413-replaced-replica-keeps-subscription.md)
+- [414: on a former primary, a read or SPUBLISH overtook its pipeline's redirected write](bug-414-replica-read-overtakes-redirected-write.md)
+- [415: in back-to-back pipelines, writes executed after an earlier one was refused](bug-415-back-to-back-pipelines-reorder.md)
+- [416: messages arrived twice after a replacement at the same address](bug-416-reused-address-duplicates-messages.md)
+- [417: a restarted node dropped messages for confirmed subscriptions](bug-417-restarted-node-drops-messages.md)
+- [418: WAIT held back invalidations](bug-418-wait-holds-invalidations.md)
+- [419: a later BLPOP overtook an earlier waiter](bug-419-later-pop-overtakes-waiter.md)
+- [420: the last backup before a mass deletion was pruned](bug-420-backup-of-garbage-displaces-the-good-one.md)
+- [421: after one shrink, a later flush kept no good backup](bug-421-second-shrink-keeps-no-backup.md)
+- [422: an export that stops just after its finish empties Redis at its next start](bug-422-export-stopped-after-finish-empties-target.md)
+- [423: an export empties the source of a running import](bug-423-export-empties-source-of-import.md)
+- [424: a repeated `export --finish` reports the success of an earlier one](bug-424-finish-reports-earlier-result.md)
+- [425: with a slow clock, `export --finish` omits the last writes](bug-425-finish-with-slow-clock.md)
+- [426: the target evicts keys after its failover, and the finish succeeds](bug-426-target-evicts-after-failover.md)
+- [427: a planned switch drops the source's upload backlog](bug-427-planned-switch-drops-upload-backlog.md)
+- [428: a repeated promotion opens outdated slots](bug-428-repeated-promotion-opens-outdated-slots.md)
+- [429: one hung request makes a promotion drop archived writes](bug-429-hung-request-drops-archived-handoff.md)
+- [430: readers of the archive omit the slots of a shard that was removed during a gap](bug-430-readers-miss-removed-shard.md)
+- [431: a promotion mark that the nodes cannot read leaves both clusters writable](bug-431-unreadable-promotion-mark.md)
+- [432: an earlier generation restored a later backup's data](bug-432-snapshot-number-is-reused.md)
+- [433: retention deleted objects under a registered restore](bug-433-retention-deletes-under-a-restore.md)
+- [434: a forward jump of the clocks deleted the archived log](bug-434-clock-jump-deletes-archived-log.md)
+- [435: a full store and one replacement left a gap](bug-435-stalled-uploader-counts-as-lacking-the-log.md)
+- [436: a loading standby listed, and backed up, the keys that it replaces](bug-436-loading-standby-lists-replaced-keys.md)
+- [437: a retired cluster revived expired keys](bug-437-retired-cluster-revives-expired-keys.md)
+- [438: expiry dropped a name that was only briefly unreadable](bug-438-expiry-drops-an-unreadable-name.md)
+- [439: an export left a stale PFCOUNT](bug-439-export-leaves-stale-count.md)
+- [440: an import from Redis 6.2 dropped claimed pending entries](bug-440-import-drops-claimed-entries.md)
+- [441: `AWS_CA_BUNDLE` still trusted the system's authorities](bug-441-bundle-keeps-system-authorities.md)
+- [442: pattern subscriptions stalled every node](bug-442-patterns-stall-nodes.md)
+- [443: no handover succeeds while etcd refuses writes](bug-443-no-handover-while-etcd-refuses-writes.md)
+- [444: replicas without etcd refuse an urgent handover](bug-444-replicas-without-etcd-refuse-handover.md)
+- [445: a second orderly stop counted as a crash](bug-445-second-orderly-stop.md)
+- [446: outdated shard records block a failover without etcd](bug-446-outdated-records-block-failover.md)
+- [447: `--disk-lost` succeeds, but a shard on two hosts keeps waiting](bug-447-lost-disk-of-second-host-is-awaited.md)
+- [448: dead machines silently end failover without etcd](bug-448-dead-machines-count-as-nodes.md)
+- [449: without etcd, a failover inside a handoff leaves the slots unserved](bug-449-handoff-waits-for-etcd.md)
+- [450: node-redis hangs without an error after one crash](bug-450-node-redis-hangs-after-crash.md)
+- [451: a migration silently ends ioredis' shard subscriptions](bug-451-migration-ends-ioredis-shard-subscriptions.md)
+- [452: one ordinary WATCH conflict failed its host's plain blocks for 60 s](bug-452-watch-conflict-aborts-plain-blocks.md)
+- [453: a repair deadlocks a replica that catches up](bug-453-repair-deadlocks-lagging-replica.md)
+- [454: one large transaction puts a standby into endless failovers](bug-454-large-write-stops-standby.md)
+- [455: a promotion waits for ever after its mark](bug-455-promotion-hangs-after-its-mark.md)
+- [456: a hung mount disables every object store on the node](bug-456-hung-mount-blocks-every-store.md)
+- [457: a listing that takes over 10 s stops the archive and every restore](bug-457-slow-listing-prevents-restore.md)
+- [458: a token that is renewed a second late ends an export, a feed or a restore](bug-458-expired-token-ends-long-commands.md)
+- [459: a rotation of secrets silently stalls an importer](bug-459-rotation-stalls-importer.md)
+- [460: after a clock correction, `export --finish` cannot succeed](bug-460-finish-after-clock-correction.md)
+- [461: a deleted collection stayed under a lease at 15 times the cap](bug-461-deleted-collection-under-a-lease.md)
+- [462: writes were refused while leases kept uncharged garbage](bug-462-uncharged-garbage-on-a-full-disk.md)
+- [463: a resumed repair and a migration's import wait for each other's space](bug-463-sync-and-import-wait-for-each-other.md)
+- [464: removing members from a full disk stalls, and frees nothing](bug-464-member-removal-never-frees-full-disk.md)
+- [465: full replicas end all consuming and trimming of a stream](bug-465-full-replicas-refuse-trims.md)
+- [466: a trim of large elements frees no space](bug-466-trim-of-large-elements-frees-no-space.md)
+- [467: resuming a transfer takes longer than starting again](bug-467-resumed-transfer-rereads-its-files.md)
+- [468: short latency bursts cut a repair to a quarter of its rate](bug-468-latency-bursts-slow-repair.md)
+- [469: the import sweep deletes a sync's staged slot groups](bug-469-sweep-deletes-staged-slot-group.md)
+- [470: a restart or a replacement takes a node to twice its `memory`](bug-470-index-loads-exceed-memory.md)
+- [471: one PUBLISH to many subscribers exceeds `memory`, and causes a failover](bug-471-publish-fan-out-exceeds-memory.md)
+- [472: one XADD to many blocked readers exceeds `memory`, and causes a failover](bug-472-stream-fan-out-exceeds-memory.md)
+- [473: a node with full caches refuses small bursts](bug-473-full-cache-refuses-bursts.md)
+- [474: with full caches, one large SET exceeds `memory`](bug-474-full-cache-and-large-value-exceed-memory.md)
+- [475: small streams take a node 40% above its `memory`](bug-475-small-streams-exceed-memory.md)
+- [476: concurrent BITFIELDs exceed `memory`](bug-476-concurrent-bitfields-exceed-memory.md)
+- [477: many migrations beside an archive exceed `memory`](bug-477-archive-timeline-exceeds-memory.md)
+- [478: S3 over TLS takes an empty node above its `memory`](bug-478-s3-over-tls-exceeds-memory.md)
+- [479: one small, malformed RESTORE exceeds `memory`](bug-479-stream-restore-exceeds-memory.md)
+- [480: capped streams block the event loop, and cause failovers](bug-480-capped-streams-stall-event-loop.md)
+- [481: range tombstones make the repair of one bit take minutes](bug-481-tombstones-slow-down-repair.md)
+- [482: long field names that expire together cause endless failovers](bug-482-long-field-names-never-expire.md)
+- [483: one HTTL stops the event loop for 10 s](bug-483-httl-stops-event-loop.md)
+- [484: RESTORE accepts a stream entry whose every read causes a failover](bug-484-wide-stream-entry-causes-failovers.md)
+- [485: a thousand idle consumers of one group overload the shard](bug-485-idle-consumers-overload-shard.md)
+- [486: a disk overload refuses cached keys most of all](bug-486-disk-overload-refuses-cached-keys.md)
+- [487: concurrent scripts all exceed their time limit](bug-487-concurrent-scripts-all-time-out.md)
+- [488: requests behind their own blocking command count as an overload](bug-488-blocked-multiplexers-look-overloaded.md)
+- [489: `backup --url` fails on repairable damage, and starts no repair](bug-489-url-backup-never-repairs-damage.md)
+- [490: `archive start --wait` returns before the present is restorable](bug-490-archive-start-returns-early.md)
+- [491: a mount that was absent for 20 s made a standby load everything again](bug-491-absent-mount-outdates-standby.md)
+- [492: a bucket with Object Lock refuses every upload](bug-492-object-lock-bucket-refuses-uploads.md)
+- [493: the feed reports a gap that does not exist](bug-493-feed-reports-false-gap.md)
+- [494: a stopped reader of the feed loses its log](bug-494-stopped-reader-loses-its-log.md)
+- [495: `import --scan` ignored function libraries](bug-495-scan-ignores-functions.md)
+- [496: one lost field with a TTL disables its whole hash](bug-496-lost-deadline-disables-hash.md)
+- [497: one stream's DUMP crashes Redis 7.4](bug-497-stream-dump-crashes-redis-7.md)
+- [498: field TTLs cut the member limit to a third](bug-498-field-ttls-lower-member-limit.md)
+- [499: stream reads differ from Valkey after an expiry, a change of type and a half-close](bug-499-stream-reads-differ-from-valkey.md)
+- [500: on two hosts, a drifting clock expired keys early while the other host was down](bug-500-drift-while-the-other-host-is-down.md)
+- [501: a promoted standby revived keys that had expired during a clock jump](bug-501-promoted-standby-revives-expired-keys.md)
+- [502: a stop went unrecorded beside a silent etcd member](bug-502-stop-beside-a-silent-etcd-member.md)
+- [503: a replica with a wrong clock reported wrong idle times](bug-503-idle-times-from-a-wrong-clock.md)
+- [504: streams stop while the time is unconfirmed](bug-504-streams-stop-while-time-is-unconfirmed.md)
+- [505: `failover` selects the node with a wrong clock, and fails without a cause](bug-505-failover-selects-wrong-clock.md)
+- [506: planned failovers in quick succession hold replies for 250 ms](bug-506-renewed-redirect-holds-replies.md)
+- [507: garbage in leased files passed the cap](bug-507-garbage-outlives-its-charge.md)
+- [508: a restarted export empties a Redis that clients use without a finish](bug-508-restarted-export-empties-live-target.md)
+- [509: a few connections used up a shard's watches](bug-509-one-client-uses-up-the-watches.md)
+- [510: expiry omitted names after five minutes of backlog](bug-510-expiry-omits-names-after-a-backlog.md)
+- [511: an import silently differed after four commands](bug-511-import-differs-silently.md)
+- [512: FAILOVER on an import's source chose the importer](bug-512-failover-chooses-importer.md)
+- [513: a reset hides the refusal of a wrong cluster secret](bug-513-reset-hides-refused-secret.md)
+- [514: a throttled fleet stays behind for minutes after a cold restart or a lost machine](bug-514-throttled-fleet-stays-behind.md)
+- [515: on a disk that accepts only deletions, a hash with an expired field cannot be read](bug-515-expired-field-on-full-disk.md)
+- [516: a loop of SCAN over the shards misses the slots that a relief has moved](bug-516-scan-loop-misses-moved-slots.md)
+- [517: an import returned to a restarted former primary](bug-517-import-returns-to-former-primary.md)
+- [518: phpredis took a refused WATCH for a success](bug-518-phpredis-ignores-a-failed-watch.md)
+- [519: the feed's flush line had no id](bug-519-flush-line-has-no-id.md)
+- [520: after `MOVED` inside MULTI, Laravel's `push()` stored nothing](bug-520-phpredis-stays-inside-multi.md)
+- [521: an import answered with absent keys and partial collections during a load](bug-521-import-reload-answers-absent.md)
+- [522: over TLS, a client that closed its sending side got no reply](bug-522-tls-half-close-gets-no-reply.md)
+- [523: a URL could have a secret](bug-523-password-in-url.md)
+- [524: a snapshot that was mounted over a running node hid its later writes](bug-524-snapshot-mounted-over-running-node.md)
+- [525: after a recovery, a standby never reloaded some slots, and took writes on them](bug-525-recovered-standby-abandons-slots.md)
+- [526: one lost slot in the source made a standby impossible to promote](bug-526-lost-source-slot-blocks-promotion.md)
+- [527: `backup --url --keep-generations 0` deleted the last backup before a data loss](bug-527-no-generations-deletes-backup-before-a-loss.md)
+- [528: a large XREADGROUP or HEXPIRE outdated a standby's slot](bug-528-large-command-outdates-standby.md)
+- [529: a voter that has not applied its log wins the election](bug-529-unapplied-voter-wins-election.md)
+- [530: a replica returned a field after its deadline, if that was the shard's first](bug-530-replica-returns-an-expired-field.md)
+- [531: a pause failed a short script with its time limit](bug-531-pause-fails-a-short-script.md)
+- [532: a restore from a directory revived ended watches](bug-532-restore-revives-watches.md)
+- [533: `recover-etcd` forgot the port reservations](bug-533-recover-etcd-forgets-ports.md)
+- [534: a script's undeclared key passed the check for abandoned watches](bug-534-undeclared-key-passes-an-abandoned-watch.md)
+- [535: `COPY ... DB 0` ended an import of database 0](bug-535-import-stops-at-copy-with-db.md)
+- [536: a short remount of a directory store left a backup that could not be restored](bug-536-remount-hides-objects.md)
+- [537: a promotion reads an absent mount as the end of the archive](bug-537-promotion-reads-absent-mount.md)
+- [538: past several limits, a block or a script committed its other writes](bug-538-limit-keeps-other-writes.md)
+- [539: one RESTORE of a compressed list exceeds `memory`, and other writes are refused](bug-539-compressed-restore-exceeds-memory.md)
+- [540: the cursor file passed changes that were still in the pipe](bug-540-cursor-file-passes-unread-pipe.md)
+- [541: a promotion opens outdated slots while their load is delayed](bug-541-promotion-skips-delayed-load.md)
+- [542: a restart revoked leases while another copy opened](bug-542-opening-copy-revokes-leases.md)
+- [543: an export returned to a restarted former primary](bug-543-export-returns-to-former-primary.md)
+- [544: a waiting XREADGROUP that is redirected has created its consumer](bug-544-redirected-xreadgroup-creates-consumer.md)
