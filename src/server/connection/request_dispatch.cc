@@ -80,9 +80,56 @@ Task<ReplyCondition> ExecuteScriptWithKeys(ClientSession& session, const Request
   co_return co_await session.port.executor.Execute(session, request, reply, &procedure);
 }
 
-// `transaction` is null if `block` has no data command and nothing is watched.
+// Finds out whether one attempt at a block may rely on a modified watch that its client made on
+// another connection. It checks the declared keys of the commands that may write at once, and their
+// other keys when a script uses them.
+class AbandonedWatchCheck {
+ public:
+  AbandonedWatchCheck(const ClientSession& session, const MultiBlock& block, const KeyWatch* watch,
+                      Transaction& transaction)
+      : watch_(watch), transaction_(transaction) {
+    if (!block.has_write_command || !transaction.HasLoggedWatches()) return;
+    origin_ = {session.ComputeHostHash(), session.connect_time, ComputeBlockDigest(block)};
+    for (size_t index = 0; index < block.requests.size(); ++index) {
+      const Request request = block.requests.GetRequest(index);
+      if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
+      for (const Key& key : request.keys) CheckKey(key);
+    }
+    key_observer_ = [this](const Key& key) { CheckKey(key); };
+  }
+  AbandonedWatchCheck(const AbandonedWatchCheck&) = delete;
+  AbandonedWatchCheck& operator=(const AbandonedWatchCheck&) = delete;
+  ~AbandonedWatchCheck() { transaction_.ObserveAddedKeys(nullptr); }
+
+  // Precedes the execution of each request of the block. A read-only script overwrites nothing.
+  void BeginRequest(const Request& request) {
+    const bool is_observed = key_observer_ && request.command->HasFlag(CommandFlag::kWrite);
+    transaction_.ObserveAddedKeys(is_observed ? &key_observer_ : nullptr);
+  }
+  bool has_modified_watch() const { return has_modified_watch_; }
+
+ private:
+  void CheckKey(const Key& key) {
+    if (has_modified_watch_ || (watch_ != nullptr && watch_->Contains(transaction_.slot(), key))) {
+      return;
+    }
+    has_modified_watch_ =
+        transaction_.HasModifiedAbandonedWatch(origin_, key.digest, checked_watches_);
+  }
+
+  const KeyWatch* const watch_;
+  Transaction& transaction_;
+  BlockOrigin origin_;
+  std::function<void(const Key&)> key_observer_;
+  // By their numbers. A second check would take the block's own writes for a modification.
+  std::set<uint64_t> checked_watches_;
+  bool has_modified_watch_ = false;
+};
+
+// `transaction` and `watch_check` are null if `block` has no data command and nothing is watched.
 Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& block,
-                                   Transaction* transaction, ReplyWriter& reply) {
+                                   Transaction* transaction, AbandonedWatchCheck* watch_check,
+                                   ReplyWriter& reply) {
   if (transaction != nullptr && block.has_script) transaction->ExpectUndeclaredKeys();
   const FixedTimeScope fixed_time(session, transaction);
   session.exec_transaction = transaction;
@@ -90,6 +137,7 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
   reply.WriteArrayHeader(block.requests.size());
   for (size_t index = 0; index < block.requests.size(); ++index) {
     const Request request = block.requests.GetRequest(index);
+    if (watch_check != nullptr) watch_check->BeginRequest(request);
     if (IsScriptWithKeys(request)) {
       CO_RETURN_IF_ERROR(co_await ExecuteScriptRequest(session, request, transaction, reply));
     } else if (transaction == nullptr || request.command->handler == nullptr) {
@@ -112,47 +160,6 @@ Task<Status> ExecuteQueuedRequests(ClientSession& session, const MultiBlock& blo
   }
   co_return {};
 }
-
-// Finds out whether one attempt at a block may rely on a modified watch that its client made on
-// another connection. It checks the declared keys at once, and the others when a script uses them.
-class AbandonedWatchCheck {
- public:
-  AbandonedWatchCheck(const ClientSession& session, const MultiBlock& block, const KeyWatch* watch,
-                      Transaction& transaction)
-      : watch_(watch), transaction_(transaction) {
-    if (!block.has_write_command || !transaction.HasLoggedWatches()) return;
-    origin_ = {session.ComputeHostHash(), session.connect_time, ComputeBlockDigest(block)};
-    for (size_t index = 0; index < block.requests.size(); ++index) {
-      const Request request = block.requests.GetRequest(index);
-      if (!request.command->HasFlag(CommandFlag::kWrite)) continue;
-      for (const Key& key : request.keys) CheckKey(key);
-    }
-    key_observer_ = [this](const Key& key) { CheckKey(key); };
-    transaction.ObserveAddedKeys(&key_observer_);
-  }
-  AbandonedWatchCheck(const AbandonedWatchCheck&) = delete;
-  AbandonedWatchCheck& operator=(const AbandonedWatchCheck&) = delete;
-  ~AbandonedWatchCheck() { transaction_.ObserveAddedKeys(nullptr); }
-
-  bool has_modified_watch() const { return has_modified_watch_; }
-
- private:
-  void CheckKey(const Key& key) {
-    if (has_modified_watch_ || (watch_ != nullptr && watch_->Contains(transaction_.slot(), key))) {
-      return;
-    }
-    has_modified_watch_ =
-        transaction_.HasModifiedAbandonedWatch(origin_, key.digest, checked_watches_);
-  }
-
-  const KeyWatch* const watch_;
-  Transaction& transaction_;
-  BlockOrigin origin_;
-  std::function<void(const Key&)> key_observer_;
-  // By their numbers. A second check would take the block's own writes for a modification.
-  std::set<uint64_t> checked_watches_;
-  bool has_modified_watch_ = false;
-};
 
 // Applies the effects of the server commands in a block whose transaction has ended with
 // `condition`, unless the block turns out not to have executed.
@@ -213,7 +220,7 @@ uint64_t ComputeBlockDigest(const MultiBlock& block) {
 Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock& block,
                                        const KeyWatch* watch, ReplyWriter& reply) {
   if (!block.slot && watch == nullptr) {
-    const Status status = co_await ExecuteQueuedRequests(session, block, nullptr, reply);
+    const Status status = co_await ExecuteQueuedRequests(session, block, nullptr, nullptr, reply);
     if (status) co_return {};
     reply.Truncate(0);
     reply.WriteError("ERR " + status.error().message);
@@ -242,7 +249,8 @@ Task<ReplyCondition> ExecuteMultiBlock(ClientSession& session, const MultiBlock&
     }
     has_run = true;
     if (block.has_server_command) session.exec_effects = &effects.emplace(session);
-    CO_RETURN_IF_ERROR(co_await ExecuteQueuedRequests(session, block, &context.transaction, reply));
+    CO_RETURN_IF_ERROR(
+        co_await ExecuteQueuedRequests(session, block, &context.transaction, &watch_check, reply));
     is_rolled_back = watch_check.has_modified_watch();
     if (is_rolled_back) co_return MakeError(ErrorCode::kAborted, kAbandonedWatchError);
     // Nothing may suspend between the next check and the commit.

@@ -142,7 +142,9 @@ LoggedWatchTable::EntryMap::iterator LoggedWatchTable::RemoveEntry(EntryMap::ite
   abandoned_ages_.erase(entry->first);
   const uint64_t watch_bytes = ComputeWatchBytes(watch.keys.size());
   size_bytes_ -= watch_bytes;
-  if ((host_bytes_[watch.host_hash] -= watch_bytes) == 0) host_bytes_.erase(watch.host_hash);
+  uint64_t& host_bytes = host_bytes_[watch.host_hash];
+  host_bytes -= watch_bytes;
+  if (host_bytes == 0) host_bytes_.erase(watch.host_hash);
   objects_.ReleaseWatcher(executor_, std::move(entry->second.watcher));
   return entries_.erase(entry);
 }

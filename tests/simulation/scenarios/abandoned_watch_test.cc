@@ -225,6 +225,25 @@ TEST(WatchScenario, UndeclaredKeyOfAScriptAbortsItsBlock) {
               ElementsAre("1", "9"));
 }
 
+TEST(WatchScenario, ReadOnlyScriptDoesNotAbortItsBlock) {
+  WatchScenario scenario("read-only script");
+  scenario.WatchAndDisconnect(scenario.key);
+  scenario.Modify(scenario.key);
+  TestClient client = scenario.Connect();
+  const std::string write = "SET " + scenario.other_key + " 1";
+  const std::string keys = fmt::format(" 1 {} {}", scenario.other_key, scenario.key);
+  const std::string declared_read =
+      "EVAL_RO return(redis.call('EXISTS',KEYS[1])) 1 " + scenario.key;
+  const std::string undeclared_read = "EVAL_RO return(redis.call('EXISTS',ARGV[1]))" + keys;
+  EXPECT_EQ(client.CallPipeline({"MULTI", declared_read, write, undeclared_read, "EXEC"}).back(),
+            "[1 OK 1]");
+  // The read does not exempt the key from the check of a later script.
+  const std::string undeclared_write = "EVAL redis.call('DEL',ARGV[1])" + keys;
+  EXPECT_THAT(client.CallPipeline({"MULTI", undeclared_read, undeclared_write, "EXEC"}).back(),
+              testing::StartsWith("EXECABORT"));
+  EXPECT_EQ(client.Call("EXISTS " + scenario.key), "1");
+}
+
 TEST(WatchScenario, WatchThatIsOpenOrHasEndedAbortsNoOtherBlock) {
   WatchScenario scenario("ends of a watch");
   const std::string write = "SET " + scenario.key + " 1";
@@ -468,15 +487,20 @@ TEST(WatchScenario, WatchFailsWhileTheShardHasTooMany) {
 
 TEST(WatchScenario, WatchesOfManySlotsLeaveRoomForSmallOnes) {
   WatchScenario scenario("watches in every slot");
+  constexpr int kKeyCount = 40'000;
+  constexpr int kClientCount = 20;
   std::vector<std::string> requests;
-  for (int index = 0; index < 40'000; ++index) requests.push_back(fmt::format("WATCH {}", index));
+  requests.reserve(kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index)
+    requests.push_back(fmt::format("WATCH {}", index));
   std::erase_if(requests, [&](const std::string& request) {
     return scenario.GetStore().GetSlotAccess(ComputeSlot(request.substr(6))) != SlotAccess::kOwned;
   });
   EXPECT_THAT(scenario.Connect().CallPipeline(requests), Each("OK"));
   // Together they exceed kMaxLoggedWatchBytes. Their records are not applied one by one.
   std::vector<TestClient> clients;
-  for (int count = 0; count < 20; ++count) clients.push_back(scenario.Connect());
+  clients.reserve(kClientCount);
+  for (int count = 0; count < kClientCount; ++count) clients.push_back(scenario.Connect());
   for (TestClient& client : clients) {
     for (const std::string& request : requests) client.Send(request);
   }
