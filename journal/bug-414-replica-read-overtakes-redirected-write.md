@@ -13,9 +13,10 @@ redirected forever. SPUBLISH used the replica's rule on a primary too.
 **Fix.** A replica follows [the common rule](pipeline-order.md), but its repetitions do not prolong the
 pipeline. The primary can answer those requests, so nothing is held. A connection's first READONLY ends
 that cover, since it is how a client answers the redirect of a read. SPUBLISH and SSUBSCRIBE use the
-copy's real role.
+copy's real role. On a READONLY connection, a redirected read starts no such cover, which at first it did
+([bug 558](bug-558-replica-reads-exhaust-redirects.md)).
 
-**Cost.** After a redirect, that connection's reads of the slot go to the primary until it pauses for
+**Cost.** After a redirected write, that connection's reads of the slot go to the primary until it pauses for
 250 ms, or for 900 ms at most.
 
 **Tests.** `PipelineTimingTest.ReplicaRedirectsTheRestOfAPipelineAfterItsWrite`,
@@ -23,5 +24,3 @@ copy's real role.
 `RequestOrderTest.ReplicaServesABusySlotAgainAfterARedirectedWrite` and
 `RenewedRedirectCoversOneShardMessageButNotItsRetry`.
 `ReplicaReadDoesNotOvertakeARedirectedWrite` had required the overtaking read, and now forbids it.
-`test_slow_script_renews_the_keys_that_were_alive_at_its_start` read a slot right after a redirected read, and
-now pauses between the two.

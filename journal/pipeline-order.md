@@ -40,4 +40,6 @@ saturated one would never have recovered. A sender's pauses now also count while
 - Any end by time can split the *next* pipeline of a client that did not wait for a held reply. That
   concerns replicas, which hold nothing: a read or SPUBLISH can overtake a redirected read or SPUBLISH,
   900 ms after the slot's last redirected write.
+- On a READONLY connection, a redirected read covers only the input that arrived before its error was
+  sent, because [its retry may come to the same replica](bug-558-replica-reads-exhaust-redirects.md).
 - The hold of a renewed redirect is [bug 506](bug-506-renewed-redirect-holds-replies.md).

@@ -210,5 +210,4 @@ def test_slow_script_renews_the_keys_that_were_alive_at_its_start(start_cluster,
             for index, writer in enumerate(signal_writers, 1):
                 writer.send_command("SET", f"{{s}}signal{index}", "1")
             assert renewal.result()[-1] == len(names)
-        time.sleep(0.5)  # Without a pause, the next read belongs to the redirected pipeline.
         assert replica.execute_command("EXISTS", *names) == len(names)

@@ -1,5 +1,7 @@
 #include "server/connection/client_session.h"
 
+#include <utility>
+
 #include "server/connection/replica_drain.h"
 
 namespace pinkv {
@@ -12,7 +14,11 @@ void ClientSession::RecordRefusal(std::optional<SlotId> slot, const Refusal& ref
   }
   // A client of replicas expects redirects of its reads, and keeps using the connection.
   if (slot && (!allows_replica_reads || MayWrite())) replies.RememberRedirect(*slot, refusal);
-  replies.RecordRefusal(slot, refusal, starts_draining);
+  // It may also send such a read to this replica again at once. Like a repetition, that redirect
+  // therefore does not cover the later input that a replica can execute.
+  Refusal recorded = refusal;
+  recorded.is_repetition |= allows_replica_reads && last_command->HasFlag(CommandFlag::kReadOnly);
+  replies.RecordRefusal(slot, std::move(recorded), starts_draining);
 }
 
 void ClientSession::AddPush(absl::FunctionRef<void(ReplyWriter&)> write) {

@@ -335,6 +335,30 @@ TEST_F(RequestOrderTest, ReplicaReadDoesNotOvertakeARedirectedWrite) {
   EXPECT_EQ(client.Call("GET b"), "nil");
 }
 
+// redis-py ignores the target of that redirect, and at once sends the read to a replica again.
+TEST_F(RequestOrderTest, ReplicaServesTheRetryOfARedirectedRead) {
+  TestClient client = Connect(GetReplica());
+  ASSERT_EQ(client.Call("READONLY"), "OK");
+  // A replica redirects the read that blocks its log.
+  client.Send("EVAL_RO repeat\tuntil\tfalse 1 b");
+  simulation_.RunFor(20ms);
+  ASSERT_EQ(Connect(GetPrimary()).Call("SET b 1"), "OK");
+  ASSERT_THAT(client.Receive(), StartsWith("MOVED"));
+  EXPECT_EQ(client.Call("GET b"), "1");
+}
+
+TEST_F(RequestOrderTest, ReplicaReadDoesNotOvertakeARedirectedScriptOrBlock) {
+  for (const Replies& commands :
+       {Replies{"EVAL redis.call('SET','b',1) 1 b"}, Replies{"MULTI", "SET b 1", "EXEC"}}) {
+    TestClient client = Connect(GetReplica());
+    ASSERT_EQ(client.Call("READONLY"), "OK");
+    Replies replies;
+    for (const std::string& command : commands) replies.push_back(client.Call(command));
+    ASSERT_THAT(replies, testing::Contains(StartsWith("MOVED")));
+    EXPECT_THAT(client.Call("GET b"), StartsWith("MOVED")) << commands.front();
+  }
+}
+
 TEST_F(RequestOrderTest, ReplicaServesABusySlotAgainAfterARedirectedWrite) {
   TestClient client = Connect(GetReplica());
   ASSERT_THAT(client.Call("GET b"), StartsWith("MOVED"));
