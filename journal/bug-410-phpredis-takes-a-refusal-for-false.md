@@ -13,7 +13,8 @@ and for a broken connection. It sends no CLIENT SETINFO, nor anything else befor
 `CLUSTERDOWN-TRYAGAINLATER`, followed by the usual cause. phpredis compares only the start of the code.
 redis-py compares all of it, so it does not repeat a pipeline
 ([bug 9](bug-009-clusterdown-repeats-pipeline.md)). A connection is ruled out by a library name, a client
-name, RESP3, a lower-case first command, or two requests at once. The prefix is added when the reply is
+name, RESP3, a lower-case first command, or two requests at once, except for
+[its check of a persistent connection](bug-546-persistent-phpredis-is-not-recognized.md). The prefix is added when the reply is
 sent, after its hold, so a pipeline that arrives in parts gets one code throughout.
 
 | Rejected (reasoned) | Why |

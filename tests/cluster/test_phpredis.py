@@ -8,10 +8,21 @@ from pathlib import Path
 import pytest
 
 from harness import Connection, ReplyError, compute_slot
+from harness.credentials import Credentials
 
 PROGRAM = Path(__file__).parent / "queue_clients" / "phpredis_steps.php"
 KEY = "counter"
 WAITER_COUNT = 300
+
+
+@pytest.fixture(params=["default", "persistent"])
+def cluster(request, start_cluster, tmp_path, monkeypatch):
+    if request.param == "default":
+        return start_cluster()
+    credentials = Credentials(tmp_path)
+    monkeypatch.setenv("PINKV_ADMIN_PASSWORD", credentials.secrets["admin-password"])
+    monkeypatch.setenv("PERSISTENT_CLIENT_PASSWORD", credentials.secrets["password"])
+    return start_cluster(**credentials.get_secret_settings())
 
 
 @pytest.fixture

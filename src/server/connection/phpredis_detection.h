@@ -14,11 +14,22 @@
 
 namespace pinkv {
 
-// Whether phpredis could have sent `request`, which has not started, after the connection's earlier
-// ones. It sends one request at a time, in RESP2, and its first has an upper-case name.
-inline bool MayComeFromPhpredis(const ClientSession& session, const Request& request) {
+// The only pipeline of phpredis. With a password, it sends this in one write whenever it reuses a
+// persistent connection.
+inline bool IsPhpredisLivenessCheck(const RequestList& requests) {
+  if (requests.size() != 2 || requests.GetRequest(0).command->name != "auth") return false;
+  const Request echo = requests.GetRequest(1);
+  return echo.command->name == "echo" && echo.arguments.back().starts_with("phpredis");
+}
+
+// Whether phpredis could have sent `requests`, a batch that is not empty and has not started, after
+// the connection's earlier ones. It sends one request at a time, in RESP2, and its first has an
+// upper-case name.
+inline bool MayComeFromPhpredis(const ClientSession& session, const RequestList& requests) {
+  const Request request = requests.GetRequest(0);
   const bool is_first_request = session.replies.CountSentReplies() == 0;
-  return session.replies.reply_count() == 0 && session.socket.input().empty() &&
+  return (requests.size() == 1 || IsPhpredisLivenessCheck(requests)) &&
+         session.replies.reply_count() == 0 && session.socket.input().empty() &&
          session.protocol == Protocol::kResp2 &&
          (session.library_name.empty() ? session.name.empty()
                                        : session.library_name.starts_with("phpredis")) &&

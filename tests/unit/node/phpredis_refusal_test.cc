@@ -36,6 +36,8 @@ TEST_F(PhpredisRefusalTest, OnlyAnUnidentifiedSerialClientGetsThePrefix) {
       {{"HELLO 3"}, false},
       {{"ping"}, false},
       {{"PING", "PING"}, false},
+      {{"AUTH secret", "ECHO phpredis:6b43a14170cf0:359fba72"}, true},
+      {{"AUTH secret", "ECHO other"}, false},
   };
   for (const auto& [first_pipeline, has_prefix] : cases) {
     TestClient client = ConnectToPausedSlot();
