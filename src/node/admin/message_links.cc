@@ -27,6 +27,9 @@ constexpr Duration kMaxReconnectDelay = 1s;
 constexpr size_t kMaxRequestBytes = 64 * kKiB;
 // Once a starting node accepts subscriptions, every link to it connects within this time.
 constexpr Duration kStartupHoldTime = kMaxReconnectDelay + 500ms;
+// Subscriptions wait this long after the start for the first view, which names the other nodes. A
+// start without etcd gets it after about 1 s, and a node without a cluster never does.
+constexpr Duration kFirstViewTimeout = 3s;
 
 struct LocalTopics {
   std::set<Topic> topics;
@@ -335,6 +338,7 @@ Task<> RunMessageLinks(NodeLoop& loop) {
   scope.Spawn(ForwardViewChanges(loop, *progress));
   broker.HoldMessagesForNodes();
   scope.Spawn(HoldMessagesAtStartup(loop));
+  const MonotonicTime first_view_deadline = runtime.Now() + kFirstViewTimeout;
   while (true) {
     auto [changes, version] = broker.TakeTopicChanges();
     co_await SendTopicChanges(runtime, std::move(changes), local, links);
@@ -344,6 +348,10 @@ Task<> RunMessageLinks(NodeLoop& loop) {
     }
     uint64_t confirmed_version = version;
     MonotonicTime deadline = kNoDeadline;
+    if (!loop.cluster.view()->cluster && runtime.Now() < first_view_deadline) {
+      confirmed_version = 0;
+      deadline = first_view_deadline;
+    }
     for (const auto& [name, link] : links) {
       const std::optional<MessageLink::Request> request = link.FindPendingRequest();
       if (!request || runtime.Now() >= request->time + kConfirmationTimeout) continue;
