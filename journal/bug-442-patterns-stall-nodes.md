@@ -18,7 +18,9 @@ reply of PUBLISH, under the broker's lock, and in the port's hub. Keyspace event
 | A port's hub, and the reply of PUBLISH | The `MatchBudget`: 2 million steps per message, and a tenth of a core beyond 8,192 per message | The subscribers who cause half of the steps are disconnected, and the search is repeated |
 
 So only the subscriber's own port, which knows who is responsible, has to decide. An index by literal
-prefix keeps applications with many patterns like `user:42:*` away from these limits.
+prefix keeps applications with many patterns like `user:42:*` away from these limits. In a port's hub,
+simple patterns have another 500,000 free steps per message, because the limits above alone
+[disconnected ordinary subscribers](bug-554-simple-patterns-are-disconnected.md).
 
 The other loops over patterns now yield: PSUBSCRIBE, PUNSUBSCRIBE, the fan-out, the removal after a
 close, and a link's list of topics. A message that arrives within a long PUNSUBSCRIBE becomes a part
@@ -48,8 +50,8 @@ on 32 cores. One ordinary subscriber on the same port got every message, and no 
 | 20,000 that all match | 6 of 1 MiB | 20; 47; 40 | 0.39 s |
 | 500,000 like `user:123:*` | 4,000 | 32; 12; 30 | 0.06 s |
 
-**Cost.** A port with thousands of patterns that start with a wildcard used to be slow, and now
-loses their subscriber once they take over a tenth of a core. The reply of that PUBLISH may count too
+**Cost.** A port where over 6,000 simple patterns, or a few complex ones, apply to each message used
+to be slow, and now loses subscribers once the excess takes over a tenth of a core. The reply of that PUBLISH may count too
 few receivers. The port's other messages wait while the patterns are removed, as the last column
 shows, and past 32 MiB their subscribers are disconnected too.
 

@@ -19,6 +19,32 @@ constexpr uint64_t kMaxPromptlyRemovedBytes = 128 * kKiB;
 // The subscriber, the hub, the broker and the links to other nodes each store it.
 uint64_t EstimateTopicBytes(const Topic& topic) { return 5 * (topic.name.size() + 128); }
 
+// About 2 ms. Simple patterns have these steps in each message, beyond the MatchBudget.
+constexpr uint64_t kMaxSimpleStepsPerMessage = 500'000;
+
+// A simple pattern is short, and reads the channel only a few times.
+bool IsSimplePattern(const Message& message, uint64_t step_count) {
+  return step_count <= 128 + 4 * message.channel.size();
+}
+
+// The `step_count` of the result, which `step_limit` bounds, omits the free steps of simple
+// patterns.
+SubscriptionTable::Search SearchPatterns(const SubscriptionTable& table, const Message& message,
+                                         uint64_t step_limit,
+                                         SubscriptionTable::PatternVisitor visit) {
+  uint64_t complex_step_count = 0;
+  SubscriptionTable::Search search =
+      table.TestPatterns(message, step_limit + kMaxSimpleStepsPerMessage,
+                         [&](const auto& entry, bool is_match, uint64_t step_count) {
+                           if (!IsSimplePattern(message, step_count))
+                             complex_step_count += step_count;
+                           visit(entry, is_match, step_count);
+                         });
+  search.step_count -= std::min(search.step_count - complex_step_count, kMaxSimpleStepsPerMessage);
+  search.is_complete &= search.step_count <= step_limit;
+  return search;
+}
+
 }  // namespace
 
 MessageBroker::Wakeup CreateWakeup(Runtime& runtime, const std::shared_ptr<Notifier>& notifier) {
@@ -61,10 +87,10 @@ size_t SubscriberHub::CountReceivers(const Message& message) {
   const SubscriptionTable::Subscribers* subscribers = table().FindChannel(message);
   size_t count = subscribers != nullptr ? subscribers->size() : 0;
   const SubscriptionTable::Search search =
-      table().TestPatterns(message, budget_.GetStepLimit(message, runtime_.Now()),
-                           [&](const auto& entry, bool is_match, uint64_t) {
-                             count += is_match ? entry.second.size() : 0;
-                           });
+      SearchPatterns(table(), message, budget_.GetStepLimit(message, runtime_.Now()),
+                     [&](const auto& entry, bool is_match, uint64_t) {
+                       count += is_match ? entry.second.size() : 0;
+                     });
   budget_.SpendSteps(message, search.step_count);
   return count;
 }
@@ -111,10 +137,10 @@ Task<> SubscriberHub::DeliverToClients(const Message& message) {
   std::vector<std::string> patterns;
   while (true) {
     const SubscriptionTable::Search search =
-        table().TestPatterns(message, budget_.GetStepLimit(message, runtime_.Now()),
-                             [&](const auto& entry, bool is_match, uint64_t) {
-                               if (is_match) patterns.push_back(entry.first);
-                             });
+        SearchPatterns(table(), message, budget_.GetStepLimit(message, runtime_.Now()),
+                       [&](const auto& entry, bool is_match, uint64_t) {
+                         if (is_match) patterns.push_back(entry.first);
+                       });
     budget_.SpendSteps(message, search.step_count);
     if (search.is_complete) break;
     patterns.clear();
@@ -151,19 +177,28 @@ Task<> SubscriberHub::DeliverToTopic(const Message& message, TopicKind kind,
   }
 }
 
-// They are those who cause half of the steps. A pattern counts for its newest subscriber.
+// They are those who cause half of the steps. A pattern counts for its newest subscriber, and
+// simple patterns count only if they exceed their free steps.
 Task<> SubscriberHub::DisconnectExpensiveSubscribers(const Message& message) {
   std::map<SubscriptionTable::Subscription, uint64_t> step_counts;
+  std::map<SubscriptionTable::Subscription, uint64_t> simple_step_counts;
   uint64_t total_step_count = 0;
   const uint64_t free_step_count = MatchBudget::CountFreeSteps(message);
-  const SubscriptionTable::Search search =
-      table().TestPatterns(message, free_step_count + MatchBudget::kMaxStepsPerMessage,
-                           [&](const auto& entry, bool /*is_match*/, uint64_t step_count) {
-                             step_counts[*entry.second.rbegin()] += step_count;
-                             total_step_count += step_count;
-                           });
+  const SubscriptionTable::Search search = SearchPatterns(
+      table(), message, free_step_count + MatchBudget::kMaxStepsPerMessage,
+      [&](const auto& entry, bool /*is_match*/, uint64_t step_count) {
+        const bool is_simple = IsSimplePattern(message, step_count);
+        (is_simple ? simple_step_counts : step_counts)[*entry.second.rbegin()] += step_count;
+        if (!is_simple) total_step_count += step_count;
+      });
   // They may have left meanwhile.
   if (search.step_count <= free_step_count) co_return;
+  if (search.step_count > total_step_count) {
+    for (const auto& [subscription, step_count] : simple_step_counts) {
+      step_counts[subscription] += step_count;
+      total_step_count += step_count;
+    }
+  }
   std::multimap<uint64_t, SubscriptionTable::Subscription, std::greater<>> ranking;
   for (const auto& [subscription, step_count] : step_counts)
     ranking.emplace(step_count, subscription);

@@ -71,6 +71,23 @@ TEST_F(SubscribersTest, RestartedNodeLosesNoMessageOfEarlierOrNewSubscriptions) 
   }
 }
 
+TEST_F(SubscribersTest, StartingNodeConfirmsSubscriptionOnlyOnceItHasLinks) {
+  TestClient publisher = Connect({"n1", 7000});
+  for (const bool is_etcd_available : {true, false}) {
+    etcd_.SetAvailable(is_etcd_available);
+    TestClient subscriber = ReplaceProcessOfLastNode("n3", 100ms);
+    ASSERT_EQ(subscriber.Call("SUBSCRIBE news"), "[subscribe news 1]");
+    ASSERT_EQ(publisher.Call("PUBLISH news text"), "0");
+    EXPECT_THAT(ReceiveMessages(subscriber), ElementsAre("[message news text]"))
+        << "is_etcd_available: " << is_etcd_available;
+  }
+}
+
+TEST_F(SubscribersTest, NodeWithoutViewConfirmsSubscriptionAfterTimeout) {
+  etcd_.SetAvailable(false);
+  EXPECT_EQ(ReplaceProcessOfLastNode("n4", 100ms).Call("SUBSCRIBE news"), "[subscribe news 1]");
+}
+
 TEST_F(SubscribersTest, NodeAtTheAddressOfAnotherSendsEachMessageOnce) {
   TestClient remote = Subscribe("n1", "SUBSCRIBE news");
   TestClient publisher = ReplaceProcessOfLastNode("n4", 1s);
@@ -113,6 +130,29 @@ TEST_F(SubscribersTest, PatternsBelowTheLimitOfOneMessageGetATenthOfACore) {
   EXPECT_THAT(ReceiveMessages(expensive), ElementsAre());
   publish(1ms);
   EXPECT_THAT(ReceiveMessages(expensive), ElementsAre(kClosed));
+}
+
+TEST_F(SubscribersTest, SimplePatternsAreServedAtAnyRateBesideComplexOnes) {
+  // About 130,000 steps per message, and 100,000 for the complex patterns.
+  TestClient simple = SubscribeToPatterns("orders:*:", 3000, "");
+  TestClient complex = SubscribeToPatterns("*[" + std::string(1000, 'Z') + "]", 7, "");
+  TestClient publisher = Connect({"n1", 7000});
+  constexpr size_t kMessageCount = 800;
+  publisher.CallPipeline(std::vector<std::string>(kMessageCount, "PUBLISH orders:europe:777 text"));
+  const Replies messages = ReceiveMessages(simple);
+  EXPECT_EQ(messages.size(), kMessageCount);
+  EXPECT_EQ(messages.back(), "[pmessage orders:*:777 orders:europe:777 text]");
+  EXPECT_THAT(ReceiveMessages(complex), ElementsAre(kClosed));
+}
+
+TEST_F(SubscribersTest, SimplePatternsBeyondTheirFreeStepsGetATenthOfACore) {
+  TestClient ordinary = Subscribe("n1", "PSUBSCRIBE *7");
+  // About 1,400,000 steps per message.
+  TestClient expensive = SubscribeToPatterns("*:", 10'000, "");
+  const std::string channel = std::string(120, 'a') + "7";
+  Connect({"n2", 7000}).CallPipeline(std::vector(150, "PUBLISH " + channel + " text"));
+  EXPECT_THAT(ReceiveMessages(expensive), ElementsAre(kClosed));
+  EXPECT_EQ(ReceiveMessages(ordinary), Replies(150, "[pmessage *7 " + channel + " text]"));
 }
 
 TEST_F(SubscribersTest, ManyPatternsWithLiteralPrefixesAreServedAndRemoved) {
