@@ -17,7 +17,8 @@ A placement on one host also tells the primary that one host is intended.
   refuses to start instead.
 - If a node of another host returns while the old node still votes, the unfinished copy goes there.
 - A migration from several hosts to one waits. The tester had that as a lead: `add-shard` can place a
-  shard on one host after the same missed probe, and `migrate` accepted it.
+  shard on one host after the same missed probe, and `migrate` accepted it. A resize that
+  drains all other hosts [is exempt](bug-547-resize-waits-for-its-own-drain.md).
 
 A drain of a node that does not answer waits for nobody. Its shard may be stalled, and two silent
 nodes of one host look like the dead host for which the command exists. The first plan was to wait for

@@ -67,12 +67,31 @@ bool MayHoldUnpublishedSlots(const OwnershipLog& log, const SlotSet& slots) {
   });
 }
 
+// Whether the operation `id` drains every host but one. Retired and failing nodes do not count.
+bool DrainsToOneHost(const ClusterView& view, OperationId id) {
+  const auto operation = view.operations.find(id);
+  if (operation == view.operations.end()) return false;
+  const std::vector<std::string>& drained_nodes = operation->second.record.drained_nodes;
+  if (drained_nodes.empty()) return false;
+  std::vector<std::string> remaining_nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (!node.record.is_retired && !node.record.is_down && !node.record.is_disk_failed &&
+        std::ranges::count(drained_nodes, name) == 0) {
+      remaining_nodes.push_back(name);
+    }
+  }
+  return CountHosts(view, remaining_nodes) == 1;
+}
+
 // Slots that survive the loss of a host must not move to a shard that does not.
-Status CheckTargetSpansHosts(const ClusterView& view, ShardId source, ShardId target) {
+Status CheckTargetSpansHosts(const ClusterView& view, ShardId source, ShardId target,
+                             OperationId parent) {
   const auto count_hosts = [&](ShardId id) {
     return CountDomains(FailureDomain::kHost, ListVoterLocations(view, GetShardRecord(view, id)));
   };
   if (count_hosts(target) != 1 || count_hosts(source) <= 1) return {};
+  // The source leaves its other hosts too, but the drains of a resize wait for its migrations.
+  if (DrainsToOneHost(view, parent)) return {};
   return MakeError(ErrorCode::kUnavailable,
                    "all voters of shard {} are on one host, unlike those of shard {}; it takes the "
                    "slots once it has a voter on another host",
@@ -214,7 +233,8 @@ Task<Status> MigrationRunner::ImportFromOneSource(const SlotSet& missing_slots) 
     co_return MakeError(ErrorCode::kUnavailable, "the routing map lacks the owner of slot {}",
                         first);
   }
-  CO_RETURN_IF_ERROR(CheckTargetSpansHosts(*context_.cluster.view(), *source, context_.shard));
+  CO_RETURN_IF_ERROR(
+      CheckTargetSpansHosts(*context_.cluster.view(), *source, context_.shard, operation_.parent));
   co_return co_await importer_.Import(operation_.id, *source, missing_slots, operation_.source_node,
                                       progress_);
 }

@@ -14,6 +14,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr ShardId kShard{0};
+constexpr uint64_t kLowFreeBytes = 1 * kMiB;
 
 // The host h0 has n0 to n2, and h1 has n3 and n4. One of the last two has a voter.
 class SilentReceiverScenario : public Scenario {
@@ -29,6 +30,20 @@ class SilentReceiverScenario : public Scenario {
 
   void ExpectVotersOnBothHostsFor(Duration duration) {
     EXPECT_FALSE(simulation().RunUntil([&] { return CountVoterHosts(kShard) < 2; }, duration));
+  }
+
+  void FillVoterDisk() {
+    voter->disk().options().capacity_bytes = voter->disk().GetUsedBytes() + kLowFreeBytes;
+    WaitUntil("the disk is low",
+              [&] { return GetView().HasNodeFlag(voter->name(), &NodeRecord::is_disk_low); });
+  }
+
+  bool HasResizeSucceeded() {
+    return std::ranges::any_of(GetView().operations, [](const auto& entry) {
+      const OperationRecord& operation = entry.second.record;
+      return operation.type == OperationType::kResize &&
+             operation.state == OperationState::kSucceeded;
+    });
   }
 
   SimulatedNode* voter;
@@ -112,6 +127,32 @@ TEST(SilentReceiverScenario, SlotsDoNotMigrateToAShardOnOneHost) {
   scenario.spare->machine().Resume();
   EXPECT_FALSE(scenario.simulation().RunUntil(is_on_one_host, 30s));
   EXPECT_EQ(scenario.GetOwner(), ShardId{1});
+}
+
+TEST(SilentReceiverScenario, ResizeThatDrainsAFullSecondHostEnds) {
+  SilentReceiverScenario scenario("resize off a full host");
+  scenario.RunAdminCommand({"drain-node", scenario.spare->name()});
+  scenario.FillVoterDisk();
+  ASSERT_EQ(scenario.CountVoterHosts(kShard), 2);
+  scenario.RunAdminCommand({"resize", "2", scenario.voter->name()});
+  scenario.WaitUntil("the resize succeeds", [&] { return scenario.HasResizeSucceeded(); });
+}
+
+TEST(SilentReceiverScenario, ResizeThatKeepsASecondHostMovesNoSlotToOneHost) {
+  SilentReceiverScenario scenario("resize beside a silent node");
+  scenario.FillVoterDisk();
+  scenario.spare->Crash();
+  scenario.RunFor(3s);
+  scenario.RunAdminCommand({"resize", "2", scenario.voter->name()});
+  const auto is_on_one_host = [&] {
+    return scenario.CountVoterHosts(scenario.GetView().FindSlotOwner({0}).value_or(kShard)) == 1;
+  };
+  EXPECT_FALSE(scenario.simulation().RunUntil(is_on_one_host, 20s));
+
+  scenario.spare->Start();
+  EXPECT_FALSE(scenario.simulation().RunUntil(is_on_one_host, 20s));
+  scenario.WaitUntil("the resize succeeds", [&] { return scenario.HasResizeSucceeded(); });
+  EXPECT_EQ(scenario.CountVoterHosts(ShardId{1}), 2);
 }
 
 }  // namespace
