@@ -23,6 +23,7 @@ one of these holds:
   the copies that it reports with `copy_missing`, and the node does not withdraw those. At first
   only the placeholder of a declaration ended the wait, which needs two open copies. A sole complete
   primary then waited forever, so the node now also acts on the declaration if the others can seal.
+  The running node [is not drained](bug-545-declaration-retires-a-replaced-node.md).
 
 The mount point may hold an earlier copy of the same shard, from an earlier start without the volume.
 That one would supersede the voter too, so it is closed and waits as a retained copy. Leaving it in

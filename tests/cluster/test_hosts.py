@@ -1,6 +1,7 @@
 """Nodes on several hosts, which are loopback addresses here, and a second cluster on one etcd."""
 
 import re
+import shutil
 import socketserver
 import threading
 import urllib.request
@@ -116,6 +117,29 @@ def test_drain_of_a_lost_disk_rebuilds_its_copies(start_cluster):
     assert "Declared the disk of n3 lost" in output
     cluster.wait_until_healthy()
     assert [node["disk_lost"] for node in cluster.get_status()["nodes"]] == [0, 0, 1, 0]
+
+
+def test_declaration_for_a_running_node_starts_no_drain(start_cluster):
+    cluster = start_cluster(node_count=4, shard_count=1)
+    assert cluster.create_client().execute_command("INCR", "counter") == 1
+    voters = sorted(copy["node"] for copy in cluster.get_copies(0))
+    replaced_node = voters[0]
+    for stop_node in (cluster.pause_node, cluster.kill_node):
+        for name in cluster.node_names:
+            stop_node(name)
+    shutil.rmtree(cluster.directory / replaced_node)
+    for name in cluster.node_names:
+        cluster.start_node(name)
+    wait_until(
+        lambda: "copy_missing" in cluster.run_admin_command("status", check=False).stdout,
+        f"{replaced_node} reports its missing copy",
+    )
+    output = cluster.run_admin_command("drain-node", replaced_node, "--disk-lost", "--wait").stdout
+    cluster.wait_until_healthy()
+    assert not any(node["retired"] for node in cluster.get_status()["nodes"])
+    assert sorted(copy["node"] for copy in cluster.get_copies(0)) == voters
+    assert "No drain was started" in output
+    assert cluster.create_client().execute_command("INCR", "counter") == 2
 
 
 def test_copy_on_a_new_host_takes_the_frequent_values(start_node, start_cluster):

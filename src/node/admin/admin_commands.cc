@@ -231,11 +231,19 @@ Reply HandleDrainNode(AdminContext& context, Parameters parameters) {
 // The declaration holds even if no other node can take the copies, so that is no error.
 Reply HandleDiskLost(AdminContext& context, Parameters parameters) {
   const std::string& node = parameters[0];
-  CO_ASSIGN_OR_RETURN(const size_t copy_count, co_await DeclareDiskLost(context.loop, node));
-  const OperationRecord drain = co_await PrepareDrain(context.loop, node);
-  const Status status = CheckDrain(*context.loop.cluster.view(), drain);
-  co_return FormatJson(
-      {{"copy_count", copy_count}, {"drain_error", status ? "" : status.error().message}});
+  CO_ASSIGN_OR_RETURN(const auto declaration, co_await DeclareDiskLost(context.loop, node));
+  std::string drain_error;
+  if (declaration.is_node_running) {
+    // A drain would retire the node whose disk has just been replaced.
+    drain_error = fmt::format("{} is running, and rebuilds its copies on its new disk", node);
+  } else {
+    const OperationRecord drain = co_await PrepareDrain(context.loop, node);
+    const Status status = CheckDrain(*context.loop.cluster.view(), drain);
+    if (!status) drain_error = status.error().message;
+  }
+  co_return FormatJson({{"copy_count", declaration.copy_count},
+                        {"drain_error", drain_error},
+                        {"is_node_running", declaration.is_node_running}});
 }
 
 Reply HandleAddShard(AdminContext& context, Parameters /*parameters*/) {

@@ -13,7 +13,7 @@ namespace {
 // Other nodes set the flags of a node that is down.
 constexpr int kMaxDeclarationAttempts = 5;
 
-Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name) {
+Task<Result<DiskLossDeclaration>> AttemptDeclaration(NodeLoop& loop, const std::string& name) {
   // A stale view could omit a copy, or name the address from before a restart.
   CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchClusterView(*loop.metadata));
   if (!view.nodes.contains(name)) {
@@ -27,7 +27,8 @@ Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name)
   }
   auto [node, revision] = view.nodes.at(name);
   const std::vector<CopyId> declared_copies = node.lost_copies;
-  if (const auto report = co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials())) {
+  const auto report = co_await FetchNodeReport(loop.runtime, node, loop.GetNodeCredentials());
+  if (report) {
     node.lost_copies = ListMissingCopies(view, name, report->conditions);
     if (node.lost_copies.empty()) {
       co_return MakeError(ErrorCode::kInvalidArgument,
@@ -39,11 +40,13 @@ Task<Result<size_t>> AttemptDeclaration(NodeLoop& loop, const std::string& name)
     for (const auto& [shard, copy] : ListExpectedCopies(view, node))
       node.lost_copies.push_back(copy);
   }
-  if (node.lost_copies == declared_copies) co_return node.lost_copies.size();
+  const DiskLossDeclaration declaration{.copy_count = node.lost_copies.size(),
+                                        .is_node_running = report.has_value()};
+  if (node.lost_copies == declared_copies) co_return declaration;
   CO_RETURN_IF_ERROR(co_await SwapRecord(*loop.metadata, node, revision));
   LogWarning("an operator has declared the disk of node {} lost, with {} copies", name,
              node.lost_copies.size());
-  co_return node.lost_copies.size();
+  co_return declaration;
 }
 
 }  // namespace
@@ -83,12 +86,12 @@ std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& vi
   return copies;
 }
 
-Task<Result<size_t>> DeclareDiskLost(NodeLoop& loop, std::string name) {
+Task<Result<DiskLossDeclaration>> DeclareDiskLost(NodeLoop& loop, std::string name) {
   for (int attempt = 1;; ++attempt) {
-    Result<size_t> copy_count = co_await AttemptDeclaration(loop, name);
-    if (copy_count || copy_count.error().code != ErrorCode::kConflict ||
+    Result<DiskLossDeclaration> declaration = co_await AttemptDeclaration(loop, name);
+    if (declaration || declaration.error().code != ErrorCode::kConflict ||
         attempt == kMaxDeclarationAttempts) {
-      co_return copy_count;
+      co_return declaration;
     }
   }
 }

@@ -35,9 +35,14 @@ inline CopyId GetPlaceholderId(CopyId copy) { return {copy.value - 1}; }
 std::vector<std::pair<ShardId, CopyId>> ListExpectedCopies(const ClusterView& view,
                                                            const NodeRecord& node);
 
-// Declares every copy lost that a shard lists on `name`, and returns their number. If the node
-// answers, it declares only its missing copies, and fails if there is none. It also fails before
-// format level 5. It may be repeated.
-Task<Result<size_t>> DeclareDiskLost(NodeLoop& loop, std::string name);
+struct DiskLossDeclaration {
+  size_t copy_count = 0;
+  bool is_node_running = false;
+};
+
+// Declares every copy lost that a shard lists on `name`. If the node answers, it declares only its
+// missing copies, and fails if there is none. It also fails before format level 5. It may be
+// repeated.
+Task<Result<DiskLossDeclaration>> DeclareDiskLost(NodeLoop& loop, std::string name);
 
 }  // namespace pinkv

@@ -33,10 +33,11 @@ struct OperationProgress {
 struct DiskLossReply {
   size_t copy_count = 0;
   std::string drain_error;  // Empty if a drain can start.
+  bool is_node_running = false;
 };
 
 void from_json(const Json& input, DiskLossReply& reply) {
-  reply = {input.at("copy_count"), input.at("drain_error")};
+  reply = {input.at("copy_count"), input.at("drain_error"), input.value("is_node_running", false)};
 }
 
 // Rewrites one line on a terminal. Otherwise prints a line every two seconds.
@@ -123,14 +124,16 @@ Task<Result<OperationProgress>> PollOperation(ClusterClient& client, const std::
   });
 }
 
-Task<Status> CheckNodeCanMarkLosses(ClusterClient& client) {
+// The seed runs the recovery. Version 0.5 only waits for the lease of silent voters, and version
+// 0.4 also serves lost slots as empty.
+Task<Status> CheckNodeRecoversSafely(ClusterClient& client) {
   CO_ASSIGN_OR_RETURN(const std::string reply,
                       co_await client.Call({"node-status"}, kCommandTimeout));
   CO_ASSIGN_OR_RETURN(const NodeReport node, ParseJson<NodeReport>(reply));
-  if (node.format_level >= kVersion05FormatLevel) co_return {};
+  if (node.format_level >= kVersion06FormatLevel) co_return {};
   co_return MakeError(ErrorCode::kConflict,
-                      "nothing was changed: {} runs version {}, whose recovery serves lost slots "
-                      "as empty. Upgrade it, or pass an upgraded node as --seed",
+                      "nothing was changed: {} runs version {}, whose recovery can leave two "
+                      "primaries. Upgrade it, or pass an upgraded node as --seed",
                       node.name, node.version);
 }
 
@@ -202,9 +205,11 @@ Task<Status> RunDrain(ClusterClient& client, std::string node, bool is_disk_lost
     PrintText(stdout, "Declared the disk of {} lost, with {} copies.\n", node,
               declaration.copy_count);
     if (!declaration.drain_error.empty()) {
-      PrintText(stdout,
-                "No drain was started: {}. Or start a node named {} with an empty directory.\n",
-                declaration.drain_error, node);
+      PrintText(stdout, "No drain was started: {}.", declaration.drain_error);
+      if (!declaration.is_node_running) {
+        PrintText(stdout, " Or start a node named {} with an empty directory.", node);
+      }
+      PrintText(stdout, "\n");
       co_return {};
     }
   }
@@ -251,7 +256,7 @@ Task<Status> RunCancellation(ClusterClient& client, std::string operation_id) {
 
 Task<Status> RunShardRecovery(ClusterClient& client, ShardId shard, bool accepts_data_loss,
                               std::string source_node, bool waits) {
-  CO_RETURN_IF_ERROR(co_await CheckNodeCanMarkLosses(client));
+  CO_RETURN_IF_ERROR(co_await CheckNodeRecoversSafely(client));
   std::vector<std::string> command = {"recover-shard", std::to_string(shard.value)};
   if (!source_node.empty()) command.insert(command.end(), {"from-node", std::move(source_node)});
   if (accepts_data_loss) command.emplace_back("accept-data-loss");

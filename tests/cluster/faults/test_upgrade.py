@@ -128,6 +128,12 @@ def test_node_can_go_back_until_the_level_is_raised(previous_cluster, previous_b
     assert_items(cluster.connect_to_primary("a"))
 
 
+def test_recover_shard_refuses_a_seed_of_the_previous_release(previous_cluster, build):
+    previous_cluster.build = build
+    with pytest.raises(CommandError, match=r"runs version 0\.5.*pass an upgraded node"):
+        previous_cluster.run_admin_command("recover-shard", 0)
+
+
 def test_stopped_upgrade_converts_every_file(previous_cluster, build):
     cluster = previous_cluster
     cluster.stop_cluster()
