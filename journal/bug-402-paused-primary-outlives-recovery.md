@@ -12,7 +12,8 @@ the primary's.
 **Fix.** The command refuses while the silent voters could commit alone, until the operator has
 powered one off and declared it lost. The same mistake was in a second place: beside a silent primary,
 a voter that answered but lacked etcd was waited out with the lease too. The command now begins only
-once that voter has learned of the recovery, and otherwise refuses after 15 s.
+once that voter has learned of the recovery, and otherwise refuses after 15 s. The seed
+runs the recovery, so it [must be upgraded](bug-553-recovery-through-a-seed-of-0.5.md).
 
 ## No rule can do without the operator
 
@@ -34,4 +35,7 @@ the lease still stops the pair once its own clock has counted 30 s.
 35 s. Nodes on a loopback address whose port is free still count as stopped.
 
 **Tests.** `RecoveryFenceScenario.RecoveryIsRefusedWhileTwoVotersArePaused`. The scenarios with an
-uninformed voter now require the refusal first.
+uninformed voter now require the refusal first. After a true declaration,
+`CopiesThatAreCutOffStopServingBeforeTheRecoveryBegins` and
+`RecoveryOfTheFirstPrimaryStopsItsUnknownSuccessor` require that the old primary has stopped when the
+command returns. After a wrong one, their two variants require that 35 s later.

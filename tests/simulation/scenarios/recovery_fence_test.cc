@@ -58,6 +58,7 @@ class FenceScenario : public Scenario {
   }
 
   std::string WriteToFirstPrimary() { return CallEndpoint(endpoint_, {"SET", "key", "1"}); }
+  std::string ReadFromFirstPrimary() { return CallEndpoint(endpoint_, {"GET", "key"}); }
   std::string ReadFromFirstReplica() { return CallEndpoint(replica_endpoint_, {"GET", "key"}); }
 
   void ExpectFirstReplicaRefusesWrites() {
@@ -79,6 +80,22 @@ class FenceScenario : public Scenario {
       const Duration start = GetElapsedTime();
       ASSERT_EQ(WriteToFirstPrimary(), kOk);
       ASSERT_LT(GetElapsedTime() - start, 100ms);
+    }
+  }
+
+  // Separates them from etcd and the second replica. They keep serving.
+  void SeparatePrimaryAndFirstReplica(bool reaches_other_nodes) {
+    if (reaches_other_nodes) {
+      // Until the announcement, these nodes renew the lease.
+      for (SimulatedNode* node : {primary, replicas[0]}) {
+        BlockLinks(*node, *replicas[1]);
+        metadata().SetReachable(node->machine(), false);
+      }
+      ASSERT_NO_FATAL_FAILURE(ExpectWritesFor(1min));
+      for (SimulatedNode& node : nodes()) node.machine().SetTurnObserver([] {});
+    } else {
+      CutOff({primary, replicas[0]});
+      ASSERT_NO_FATAL_FAILURE(ExpectWritesFor(3s));
     }
   }
 
@@ -148,22 +165,30 @@ class FenceScenario : public Scenario {
   Endpoint replica_endpoint_;
 };
 
+TEST(RecoveryFenceScenario, CopiesThatAreCutOffStopServingBeforeTheRecoveryBegins) {
+  for (const bool reaches_other_nodes : {false, true}) {
+    FenceScenario scenario(fmt::format("powered off, other nodes {}", reaches_other_nodes), 5);
+    SimulatedNode& survivor = *scenario.replicas[1];
+    ASSERT_NO_FATAL_FAILURE(scenario.SeparatePrimaryAndFirstReplica(reaches_other_nodes));
+    ASSERT_EQ(scenario.ReadFromFirstReplica(), R"("1")");
+    EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
+    scenario.replicas[0]->LosePower();
+    scenario.DeclareDiskLost(*scenario.replicas[0], survivor);
+    scenario.RecoverShard(kShard, &survivor);
+    EXPECT_NE(scenario.primary->FindCopy(kShard)->replicator.role(), ServingRole::kPrimary);
+    EXPECT_NE(scenario.ReadFromFirstPrimary(), R"("1")");
+    EXPECT_NE(scenario.WriteToFirstPrimary(), kOk);
+    scenario.WaitUntil("the survivor serves", [&] {
+      return survivor.FindCopy(kShard)->replicator.role() == ServingRole::kPrimary;
+    });
+  }
+}
+
 TEST(RecoveryFenceScenario, CopiesThatAreWronglyDeclaredOffStopServingWithTheirLease) {
   for (const bool reaches_other_nodes : {false, true}) {
     FenceScenario scenario(fmt::format("cut off, other nodes {}", reaches_other_nodes), 5);
     SimulatedNode& survivor = *scenario.replicas[1];
-    if (reaches_other_nodes) {
-      // Until the announcement, these nodes renew the lease.
-      for (SimulatedNode* node : {scenario.primary, scenario.replicas[0]}) {
-        scenario.BlockLinks(*node, survivor);
-        scenario.metadata().SetReachable(node->machine(), false);
-      }
-      ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(1min));
-      for (SimulatedNode& node : scenario.nodes()) node.machine().SetTurnObserver([] {});
-    } else {
-      scenario.CutOff({scenario.primary, scenario.replicas[0]});
-      ASSERT_NO_FATAL_FAILURE(scenario.ExpectWritesFor(3s));
-    }
+    ASSERT_NO_FATAL_FAILURE(scenario.SeparatePrimaryAndFirstReplica(reaches_other_nodes));
     ASSERT_EQ(scenario.ReadFromFirstReplica(), R"("1")");
     EXPECT_THAT(scenario.RunDryRun(survivor), HasSubstr("enough to keep serving"));
     scenario.DeclareDiskLost(*scenario.primary, survivor);

@@ -250,7 +250,7 @@ TEST(UnreservedElectionScenario, VotersThatReachNeitherEtcdNorMostNodesRaiseNoPr
   for (const SimulatedNode* node : scenario.replicas) EXPECT_EQ(scenario.GetEpoch(*node), epoch);
 }
 
-TEST(UnreservedElectionScenario, RecoveryOfTheFirstPrimaryStopsItsUnknownSuccessor) {
+void ExpectRecoveryStopsUnknownSuccessor(bool is_declaration_wrong) {
   OutageScenario scenario("recovery beside an unreserved primary");
   SimulatedNode& survivor = *scenario.first_primary;
   scenario.SetReplicasReachEtcd(false);
@@ -267,19 +267,31 @@ TEST(UnreservedElectionScenario, RecoveryOfTheFirstPrimaryStopsItsUnknownSuccess
   const Endpoint seed = survivor.GetSeedEndpoint();
   EXPECT_THAT(scenario.CallEndpoint(seed, {"PINKV", "recover-shard", "0"}),
               HasSubstr("enough to keep serving"));
-  // After this wrong declaration, only the end of its lease stops the successor.
-  scenario.CallEndpoint(seed, {"PINKV", "disk-lost", successor.name()});
+  SimulatedNode& follower = *scenario.replicas[scenario.replicas[0] == &successor ? 1 : 0];
+  if (!is_declaration_wrong) follower.LosePower();
+  scenario.CallEndpoint(
+      seed, {"PINKV", "disk-lost", (is_declaration_wrong ? successor : follower).name()});
   scenario.RunFor(100ms);
   EXPECT_THAT(scenario.RecoverShard(kShard, &survivor), HasSubstr("are lost"));
-  scenario.RunFor(35s);
+  // After a wrong declaration, only the end of its lease stops the successor.
+  if (is_declaration_wrong) scenario.RunFor(35s);
   EXPECT_NE(scenario.CallEndpoint(endpoint, {"SET", "cart", "abandoned"}), kOk);
   EXPECT_GT(scenario.GetShard(kShard).recovery_epoch, scenario.GetEpoch(successor));
 
   scenario.WaitUntil("the survivor serves", [&] { return scenario.FindPrimary() == &survivor; });
   scenario.simulation().network().HealLinks();
   scenario.SetReplicasReachEtcd(true);
+  if (!is_declaration_wrong) follower.Start();
   scenario.WaitUntilSettled();
   EXPECT_EQ(scenario.CallPrimary({"GET", "cart"}), R"("old")");
+}
+
+TEST(UnreservedElectionScenario, RecoveryOfTheFirstPrimaryStopsItsUnknownSuccessor) {
+  ExpectRecoveryStopsUnknownSuccessor(/*is_declaration_wrong=*/false);
+}
+
+TEST(UnreservedElectionScenario, UnknownSuccessorThatIsWronglyDeclaredOffStopsWithItsLease) {
+  ExpectRecoveryStopsUnknownSuccessor(/*is_declaration_wrong=*/true);
 }
 
 // The candidate raises only its own promise, which etcd does not show to the primary.
