@@ -449,6 +449,26 @@ def test_restart_after_the_loss_of_the_cluster_keeps_the_clients_writes(cluster,
         valkey.execute_command("DEL", STATE_KEY)
 
 
+@pytest.mark.parametrize("follows", [False, True])
+def test_exports_the_archive_of_a_stopped_shard(start_cluster, tmp_path, valkey, follows):
+    cluster = start_cluster(node_count=6)
+    export = Export(cluster, tmp_path, [valkey])
+    keys = [f"key{index}" for index in range(200)]
+    with cluster.create_client() as client:
+        for key in keys:
+            client.execute_command("SET", key, 1)
+    cluster.run_admin_command("archive", "start", "--wait", *export.location)
+    running, stopped = ({copy["node"] for copy in cluster.get_copies(shard)} for shard in (0, 1))
+    assert len(stopped - running) >= 2
+    for name in stopped - running:
+        cluster.kill_node(name)
+    flags = ["--follow"] if follows else []
+    with run_process((cluster.build.pinkv, *export.arguments, *flags), export.log_path) as process:
+        wait_until(lambda: valkey.execute_command("EXISTS", *keys) == len(keys), "the keys exist")
+        assert "shard 1 archives no log" in export.log_path.read_text()
+        assert follows or process.wait(60) == 0
+
+
 def test_restart_is_refused_before_a_finish_can_report_its_success(cluster, tmp_path, valkey):
     export = Export(cluster, tmp_path, [valkey])
     with export.follow("--replace"):

@@ -1,5 +1,9 @@
 #include "tools/feed/exporter.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "streaming/archive/retention.h"
@@ -25,7 +29,7 @@ constexpr Duration kPlanInterval = 1s;
 constexpr size_t kScanConcurrency = 12;
 // An idle slot's loss shows in no other way if the connection survives.
 constexpr Duration kVerificationInterval = 60s;
-// An archive that stands still for this long is exported as it is.
+// A shard's log that stands still for this long is exported as it is.
 constexpr Duration kStallTimeout = 5s;
 // A finish waits until the cluster has had no write for this long.
 constexpr UnixMillis kQuietMillis = 1000;
@@ -62,6 +66,18 @@ Task<Status> WriteTargetMark(archive::Archive& archive, const RedisLocation& tar
       "delete the target's keys: {}",
       status.error());
   co_return {};
+}
+
+std::string DescribeStall(const changes::Cursor& lagging) {
+  std::set<std::string> causes;
+  for (const changes::LogTrack& track : lagging.tracks) {
+    causes.insert(fmt::format("shard {} archives no log", track.shard));
+  }
+  for (const changes::Departure& departure : lagging.departures) {
+    causes.insert(fmt::format("the next owner of slots {} has not archived their activation",
+                              departure.slots.ToString()));
+  }
+  return fmt::format("{}", fmt::join(causes, ", "));
 }
 
 // It writes nothing to the target until the mirror has the cluster's state at the start.
@@ -137,22 +153,33 @@ class Exporter final : private changes::ChangeSink {
   // Takes no step before the mirror has the cluster's state at the start of the export.
   Task<Status> TakeTarget() {
     if (phase_ == Phase::kCatchingUp) {
+      current_shards_.clear();
       if (!absent_slots_.empty()) co_return {};
-      CO_ASSIGN_OR_RETURN(const bool is_current,
-                          co_await barrier_.value().IsPassedBy(follower_.GetCursor()));
+      const changes::Cursor cursor = follower_.GetCursor();
+      CO_ASSIGN_OR_RETURN(const bool is_current, co_await barrier_.value().IsPassedBy(cursor));
       if (!is_current) {
-        if (!IsArchiveStalled()) co_return {};
-        CO_ASSIGN_OR_RETURN(const bool has_whole_archive, co_await HasWholeArchive());
+        CO_ASSIGN_OR_RETURN(const changes::Cursor lagging, co_await SelectLaggingSlots(cursor));
+        for (const changes::LogTrack& track : cursor.tracks) current_shards_.insert(track.shard);
+        for (const changes::LogTrack& track : lagging.tracks) current_shards_.erase(track.shard);
+        if (runtime_.Now() - progress_time_ < kStallTimeout ||
+            (!lagging.departures.empty() && !follower_.IsAtEnd())) {
+          co_return {};
+        }
+        CO_ASSIGN_OR_RETURN(const bool has_whole_archive, co_await HasWholeArchive(lagging));
         if (!has_whole_archive) co_return {};
         // Clients or an import that the archive does not show may be using the target's keys.
         if (options_.follows && options_.replaces_keys &&
             !co_await control_.CheckTarget(ReplacementPolicy::kAfterUnfinishedExport)) {
           progress_time_ = runtime_.Now();
-          activity_ = "waiting for the archive to advance before it deletes the target's keys";
+          activity_ = fmt::format(
+              "waiting for the archive to advance before it deletes the target's keys: {}",
+              DescribeStall(lagging));
           co_return {};
         }
-        LogWarning("the archive does not advance, so it may lack the cluster's writes from {} on",
-                   FormatTime(follower_.GetCursor().GetTime()));
+        LogWarning(
+            "the archive does not advance, so it may lack the cluster's writes from {} on: {}",
+            FormatTime(cursor.GetTime()), DescribeStall(lagging));
+        current_shards_.clear();
       }
       activity_.clear();
       CO_RETURN_IF_ERROR(CheckHasNoImport());
@@ -169,10 +196,29 @@ class Exporter final : private changes::ChangeSink {
     co_return {};
   }
 
-  // True if the archive can restore no slot to a later time than the follower's.
-  Task<Result<bool>> HasWholeArchive() {
+  // The part of `cursor` that has not passed the barrier.
+  Task<Result<changes::Cursor>> SelectLaggingSlots(changes::Cursor cursor) {
+    const std::vector<changes::LogTrack> tracks = std::exchange(cursor.tracks, {});
+    for (const changes::LogTrack& track : tracks) {
+      changes::Cursor single_track;
+      single_track.tracks.push_back(track);
+      CO_ASSIGN_OR_RETURN(const bool is_passed,
+                          co_await barrier_.value().IsPassedBy(std::move(single_track)));
+      if (!is_passed) cursor.tracks.push_back(track);
+    }
+    co_return cursor;
+  }
+
+  // True if the tracks of `lagging` are at the ends of their logs, and the archive cannot restore
+  // the cluster to a later time than the follower's.
+  Task<Result<bool>> HasWholeArchive(const changes::Cursor& lagging) {
     CO_ASSIGN_OR_RETURN(const archive::Catalog catalog, co_await LoadCatalog(archive_));
     CO_RETURN_IF_ERROR(co_await changes::CheckArchiveIsPresent(archive_));
+    for (const changes::LogTrack& track : lagging.tracks) {
+      const auto shard = catalog.shards.find(track.shard);
+      if (shard == catalog.shards.end() || shard->second.spans.empty()) continue;
+      if (track.point.position < shard->second.spans.back().end.position) co_return false;
+    }
     const auto intervals = archive::Timeline(catalog).ListIntervals(SlotSet::All());
     co_return intervals.empty() || intervals.back().until <= follower_.GetCursor().GetTime();
   }
@@ -256,7 +302,9 @@ class Exporter final : private changes::ChangeSink {
 
   Task<Status> ApplyEvent(const changes::LogEvent& event) {
     event_time_ = event.end.time;
-    progress_time_ = runtime_.Now();
+    if (event.is_activation || !current_shards_.contains(event.shard)) {
+      progress_time_ = runtime_.Now();
+    }
     CO_RETURN_IF_ERROR(co_await mirror_.ApplyEvent(event));
     if (phase_ != Phase::kCatchingUp) CO_RETURN_IF_ERROR(CheckHasNoImport());
     if (!event.records.empty()) {
@@ -407,6 +455,8 @@ class Exporter final : private changes::ChangeSink {
   MonotonicTime next_plan_time_;
   MonotonicTime next_verification_time_;
   MonotonicTime progress_time_;
+  // While others have yet to, these have passed the start's barrier. Their events are no progress.
+  std::set<ShardId> current_shards_;
 
   // Times of the shards.
   UnixMillis event_time_ = 0;
