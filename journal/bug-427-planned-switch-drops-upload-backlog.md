@@ -17,7 +17,7 @@ longer promotes the standby of a lost source; `promote` does.
 
 That left no way to promote when only a part of the source is gone, for which the old `--force` had
 served. `--accept-data-loss` now says so: the shards that still archive must confirm, and the others
-are drained.
+are drained. Telling the two apart [takes 30 s](bug-549-promotion-treats-slow-shard-as-lost.md).
 
 Tests: `PromotionScenario.PlannedSwitchWaitsForTheUploadBacklog`,
 `LostSourceNeedsNoConfirmationButCannotGiveOne` and

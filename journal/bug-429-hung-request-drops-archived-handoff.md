@@ -15,7 +15,8 @@ activation.
 
 If only the migration's source has failed to archive, the follower would wait for ever. After 10 s
 without progress it now reads the catalog, and loads the slots of which another owner has a later
-snapshot.
+snapshot. The first version [hung if the slots had
+returned](bug-555-promotion-hangs-after-returned-slots.md).
 
 Cost: one small write per migrated slot, and a catalog at growing intervals while the log stands
 still. A standby of version 0.5 may not store that position, so its promotion can fail until

@@ -55,7 +55,7 @@ standby changes at most 131,072.
 
 The command asks the archive, not the nodes, whether the source is alive and where the log ends. A
 node whose requests hang would report that nothing is new. Two readings 3.5 s apart are most of the
-promotion's time.
+promotion's time. With `--accept-data-loss` it watches for up to 30 s (bug 549).
 
 The mark was meant only to stop a returning cluster. The old cluster closes its slots by a logged
 change, though, and that change reaches the standby through the archive. Once every slot has it, the

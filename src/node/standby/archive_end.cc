@@ -7,6 +7,33 @@ namespace pinkv::standby {
 using archive::LogSpan;
 using archive::SpanOrigin;
 
+namespace {
+
+// Whether the log of `slot` is unbroken from the span before `index` into that at `index`.
+bool ContinuesSlot(const std::vector<LogSpan>& spans, size_t index, SlotId slot) {
+  return spans[index].origin == SpanOrigin::kContinued &&
+         spans[index - 1].owned_slots.Contains(slot) && spans[index].owned_slots.Contains(slot) &&
+         !spans[index].replaced_slots.Contains(slot);
+}
+
+// The index of the span that begins with the slot's handoff, if its log is unbroken from `position`
+// to a handoff.
+std::optional<size_t> FindNextHandoff(const std::vector<LogSpan>& spans, SlotId slot,
+                                      const LogPosition& position) {
+  const auto current = std::ranges::find_if(spans, [&](const LogSpan& span) {
+    return span.owned_slots.Contains(slot) && span.begin.position <= position &&
+           position <= span.end.position;
+  });
+  auto index = static_cast<size_t>(current - spans.begin()) + 1;
+  while (index < spans.size() && ContinuesSlot(spans, index, slot)) ++index;
+  if (index >= spans.size()) return std::nullopt;
+  const LogSpan& next = spans[index];
+  if (!next.handoff || !next.handoff->slots.Contains(slot)) return std::nullopt;
+  return index;
+}
+
+}  // namespace
+
 bool IsImprovement(const archive::Catalog& catalog, const archive::RestorePlan& plan,
                    const StandbyPosition& position) {
   const archive::LogPoint& end = plan.pieces.back().end;
@@ -31,13 +58,13 @@ const archive::RestorePlan* ArchiveEnd::FindPlan(SlotId slot) const {
   return plan != plans_.end() ? &*plan : nullptr;
 }
 
-bool ArchiveEnd::HasLaterOwner(SlotId slot, const StandbyPosition& position,
-                               UnixMillis time) const {
+bool ArchiveEnd::HasLaterState(SlotId slot, ShardId shard, const archive::LogPoint& end) const {
   const archive::RestorePlan* plan = FindPlan(slot);
-  if (plan == nullptr || plan->time <= time) return false;
-  const ShardId owner = plan->pieces.back().shard;
-  return owner != position.shard &&
-         catalog_.shards.at(owner).spans.back().owned_slots.Contains(slot);
+  if (plan == nullptr) return false;
+  const archive::LogPiece& piece = plan->pieces.back();
+  if (piece.shard == shard) return piece.end.position > end.position;
+  return plan->time > end.time &&
+         catalog_.shards.at(piece.shard).spans.back().owned_slots.Contains(slot);
 }
 
 Continuation ArchiveEnd::FindContinuation(SlotId slot, const StandbyPosition& position) const {
@@ -58,18 +85,19 @@ Continuation ArchiveEnd::FindContinuation(SlotId slot, const StandbyPosition& po
   while (end > 0 && !spans[end - 1].owned_slots.Contains(slot)) --end;
   if (end == 0) return Continuation::kLog;
   size_t first = end - 1;
-  while (first > 0 && spans[first].origin == SpanOrigin::kContinued &&
-         spans[first - 1].owned_slots.Contains(slot) &&
-         !spans[first].replaced_slots.Contains(slot)) {
-    --first;
+  while (first > 0 && ContinuesSlot(spans, first, slot)) --first;
+  if (position.point.position < spans[first].begin.position) {
+    // A slot that has left and returned reaches them only through the logs of its other owners.
+    const std::optional<size_t> handoff = FindNextHandoff(spans, slot, position.point.position);
+    if (!handoff) return Continuation::kLog;
+    end = *handoff;
   }
-  if (position.point.position < spans[first].begin.position) return Continuation::kLog;
   if (end < spans.size() &&
       (!spans[end].handoff || activations_.contains(spans[end].handoff->id))) {
     return Continuation::kLog;
   }
-  return HasLaterOwner(slot, position, spans[end - 1].end.time) ? Continuation::kSnapshot
-                                                                : Continuation::kNone;
+  return HasLaterState(slot, position.shard, spans[end - 1].end) ? Continuation::kSnapshot
+                                                                 : Continuation::kNone;
 }
 
 }  // namespace pinkv::standby

@@ -30,8 +30,9 @@ class ArchiveEnd {
 
  private:
   const archive::RestorePlan* FindPlan(SlotId slot) const;
-  // Whether another shard than that of `position` owns `slot`, and can restore it after `time`.
-  bool HasLaterOwner(SlotId slot, const StandbyPosition& position, UnixMillis time) const;
+  // Whether `shard` or the present owner can restore `slot` to a later state than that at `end` in
+  // the log of `shard`.
+  bool HasLaterState(SlotId slot, ShardId shard, const archive::LogPoint& end) const;
 
   const archive::Catalog& catalog_;
   const std::vector<archive::RestorePlan> plans_;

@@ -87,7 +87,7 @@ class FollowerRun {
       if (!context_.superseded_slots.empty()) {
         CO_RETURN_IF_ERROR(co_await MarkAsOutdated(
             (std::exchange(context_.superseded_slots, {}) & slots_) - unloaded_slots_,
-            "their log has ended, and another shard has a later snapshot of them"));
+            "their log has ended, and the archive has a later snapshot of them"));
       }
       const Result<std::optional<LogEvent>> event = follower_.ReadNextEvent();
       if (!event) {

@@ -15,9 +15,10 @@ using State = StandbyStatus::State;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kCatchUpTimeout = 10s;
-// A running shard uploads its log twice in this time.
+// A running shard without a backlog uploads its log twice in this time.
 constexpr Duration kQuietTime = 3500ms;
-// A planned switch gives up if the standby has waited so long for the source's next log object.
+// A shard of a source that may be running counts as lost if it completes no log object in this
+// time. It covers a failover of the uploader, and a large object on a slow link.
 constexpr Duration kSilenceTimeout = 30s;
 // A standby repeats a failed load within a minute.
 constexpr Duration kLoadFailureTimeout = 2min;
@@ -145,14 +146,38 @@ class Promotion {
     co_return MakeError(ErrorCode::kTimeout, "{}", DescribeLag(status_));
   }
 
+  // Waits until the standby has what the owners of `slots` have logged so far, or until it has read
+  // nothing of theirs for kSilenceTimeout. Other shards may be lost.
+  Task<Status> CatchUpWithOwners(SlotSet slots) {
+    CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await LoadWholeCatalog());
+    CO_ASSIGN_OR_RETURN(changes::LogBarrier barrier, co_await changes::LogBarrier::Create(source_));
+    std::map<ShardId, LogPosition> previous_positions;
+    MonotonicTime progress_time = runtime_.Now();
+    const auto has_ended = [&]() -> Task<Result<bool>> {
+      std::map<ShardId, LogPosition> positions = status_.log_positions;
+      std::erase_if(positions, [&](const auto& entry) {
+        const auto shard = catalog.shards.find(entry.first);
+        return shard == catalog.shards.end() || shard->second.spans.empty() ||
+               (shard->second.spans.back().owned_slots & (slots - status_.retired_slots)).empty();
+      });
+      if (std::exchange(previous_positions, positions) != positions) progress_time = runtime_.Now();
+      if (runtime_.Now() >= progress_time + kSilenceTimeout) co_return true;
+      CO_ASSIGN_OR_RETURN(const bool is_passed, co_await barrier.IsPassedBy(std::move(positions)));
+      co_return IsIdle(status_) && is_passed;
+    };
+    CO_RETURN_IF_ERROR(co_await WaitUntil(has_ended, kNoDeadline));
+    co_return {};
+  }
+
   Task<Status> WaitForRetirement(SlotSet slots) {
     const auto is_retired = [&]() -> Task<Result<bool>> {
       co_return (slots & status_.retired_slots) == slots;
     };
     CO_ASSIGN_OR_RETURN(bool is_done,
                         co_await WaitUntil(is_retired, runtime_.Now() + kCatchUpTimeout));
-    if (!is_done && options_.waits && options_.is_forced) {
-      CO_RETURN_IF_ERROR(co_await CatchUpWithSource());
+    if (!is_done && options_.waits && (options_.is_forced || options_.accepts_data_loss)) {
+      CO_RETURN_IF_ERROR(
+          co_await (options_.is_forced ? CatchUpWithSource() : CatchUpWithOwners(slots)));
       CO_ASSIGN_OR_RETURN(is_done,
                           co_await WaitUntil(is_retired, runtime_.Now() + kCatchUpTimeout));
     }
@@ -163,20 +188,39 @@ class Promotion {
                         (slots - status_.retired_slots).ToString(), DescribeLag(status_));
   }
 
+  // Returns a catalog in which every shard has advanced since `first_catalog` or has been silent
+  // until `end_time`.
+  Task<Result<Catalog>> WaitForSilentShards(const Catalog& first_catalog, MonotonicTime end_time) {
+    while (true) {
+      co_await runtime_.SleepUntil(std::min(runtime_.Now() + kQuietTime, end_time));
+      const bool is_last = runtime_.Now() >= end_time;
+      CO_ASSIGN_OR_RETURN(Catalog catalog, co_await LoadWholeCatalog());
+      const SlotSet silent_slots =
+          SlotSet::All() - FindAdvancedSlots(first_catalog, catalog).value_or(SlotSet());
+      if (is_last || silent_slots.empty()) co_return catalog;
+      if (!options_.report_wait) continue;
+      StandbyStatus report = status_;
+      report.delays.push_back(
+          fmt::format("the source has archived no log of slots {}, which count as lost after {} s",
+                      silent_slots.ToString(), kSilenceTimeout / 1s));
+      options_.report_wait(report);
+    }
+  }
+
   // A part of the source that is running after the mark has to retire.
   Task<Status> DrainLostSource() {
-    const MonotonicTime deadline = GetDeadline();
     const MonotonicTime start_time = runtime_.Now();
     CO_ASSIGN_OR_RETURN(const Catalog first_catalog, co_await LoadWholeCatalog());
-    co_await runtime_.SleepUntil(start_time + kQuietTime);
-    CO_ASSIGN_OR_RETURN(Catalog catalog, co_await LoadWholeCatalog());
+    const Duration timeout = options_.accepts_data_loss ? kSilenceTimeout : kQuietTime;
+    CO_ASSIGN_OR_RETURN(Catalog catalog,
+                        co_await WaitForSilentShards(first_catalog, start_time + timeout));
     if (!is_marked_) {
       if (!options_.accepts_data_loss && FindAdvancedSlots(first_catalog, catalog)) {
         co_return MakeError(ErrorCode::kInvalidArgument,
                             "the archive still advances, so its cluster is running; --force stops "
                             "that cluster's writes, and --detach leaves it alone");
       }
-      CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(catalog, deadline));
+      CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(catalog, GetDeadline()));
       CO_RETURN_IF_ERROR(co_await WriteMark());
       CO_ASSIGN_OR_RETURN(catalog, co_await LoadWholeCatalog());
     }

@@ -184,6 +184,17 @@ TEST(PromotionScenario, PartlyLostSourceKeepsTheWritesOfItsRunningShards) {
   EXPECT_EQ(regions.standby().CallPrimary({"INCRBY", regions.key, "0"}), last_value);
 }
 
+TEST(PromotionScenario, DoesNotTreatASlowlyUploadingShardAsLost) {
+  PromotionScenario regions("slow uploads");
+  regions.BlockRequests(regions.source(), [](const BucketRequest& request) {
+    return request.is_write && request.elapsed < 12s;
+  });
+  regions.RunFor(2s);
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  ASSERT_EQ(regions.RunPromotion({.waits = true, .accepts_data_loss = true}), "OK");
+  EXPECT_EQ(regions.IncrementStandby(), "2");
+}
+
 TEST(PromotionScenario, WaitsForAHandoffWhoseSearchHangs) {
   PromotionScenario regions("hanging search");
   const ShardId target = regions.source().target_shard();
@@ -248,6 +259,29 @@ TEST(PromotionScenario, LoadsSlotsWhoseHandoffWasNeverArchived) {
   regions.DestroySource();
   EXPECT_EQ(regions.RunPromotion({.waits = true}), "OK");
   EXPECT_EQ(regions.IncrementStandby(), "2");
+}
+
+TEST(PromotionScenario, AcceptsSlotsThatReturnedThroughAnUnarchivedLog) {
+  for (const bool has_snapshot : {true, false}) {
+    PromotionScenario regions(fmt::format("returned slots, snapshot: {}", has_snapshot));
+    const ShardId first_owner = regions.source().source_shard();
+    const ShardId target = regions.source().target_shard();
+    // Within a minute of the archive's start, a missing activation may count as a gap.
+    regions.RunFor(70s);
+    ASSERT_EQ(regions.IncrementSource(), "1");
+    regions.BlockRequests(regions.source(), [&](const BucketRequest& request) {
+      return request.is_write && (request.name.contains(archive::GetLogDirectory(target)) ||
+                                  (!has_snapshot && request.name.contains("/snapshots/")));
+    });
+    regions.MigrateInSource(target);
+    ASSERT_EQ(regions.IncrementSource(), "2");
+    regions.MigrateInSource(first_owner);
+    ASSERT_EQ(regions.IncrementSource(), "3");
+    regions.RunFor(15s);
+    regions.DestroySource();
+    ASSERT_EQ(regions.RunPromotion({.waits = true}), "OK");
+    EXPECT_EQ(regions.IncrementStandby(), has_snapshot ? "4" : "2");
+  }
 }
 
 TEST(PromotionScenario, FollowsTheSlotsOfAShardThatWasRemovedDuringAGap) {
