@@ -41,8 +41,8 @@ class PromotionScenario : public TwoRegions {
   }
   void UnblockRequests() { source().bucket().faults = {}; }
 
-  void RunInSource(Strings command) {
-    source().RunAdminCommand(std::move(command));
+  void RunInSource(const Strings& command) {
+    source().RunAdminCommand(command);
     for (int step = 0; step < 4 || !source().IsSettled(); ++step) {
       ASSERT_LT(step, 400);
       RunFor(500ms);
