@@ -29,7 +29,10 @@ is in the shard's record, or on the disks of all members with a role. So the nex
 1. its registration replaces the incarnation that the stop has left in etcd, and
 2. a member with a role in that very record has stored no later one.
 
-That member first stores the new incarnation. A trusted copy asks nobody else for its promise, so
+A recovery revokes every earlier stop. The first version of this rule omitted that, and
+[lost writes](bug-550-recover-etcd-trusts-stale-copy.md).
+
+The member of step 2 first stores the new incarnation. A trusted copy asks nobody else for its promise, so
 otherwise a concurrent start without etcd could take a lower number, commit, and be outranked.
 
 A member keeps the newest 16 starts without etcd for each copy, in the copy's directory. If that file

@@ -11,7 +11,7 @@ constexpr uint64_t kUpgradedNumber = 1;
 // A start that reads etcd may ask only some members. It skips the numbers that others may have
 // stored for unfinished starts without etcd, which would otherwise replace it later.
 constexpr uint64_t kRegisteredNumberStep = uint64_t{1} << 16;
-// `pinkv recover-etcd` erases the numbers in etcd, but not those on the members' disks.
+// `pinkv recover-etcd` restores exported numbers, which may be below those on the members' disks.
 constexpr int kRecoveryCountShift = 48;
 constexpr size_t kMaxEntryCount = 32;
 

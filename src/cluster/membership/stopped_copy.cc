@@ -7,9 +7,21 @@
 #include "cluster/membership/logged_membership.h"
 
 namespace pinkv {
+namespace {
+
+// `pinkv recover-etcd` and `pinkv recover-shard` choose voters that may lack acknowledged writes,
+// and may have stored no start without etcd. Only a stop in a later epoch is independent of that.
+bool IsRevokedByRecovery(const StoppedCopy& stop, const ShardRecord& record) {
+  const Epoch recovery_epoch = std::max(record.rebuilt_epoch, record.recovery_epoch);
+  // An unproven stop may have promised a later epoch than the record has.
+  return recovery_epoch != Epoch{} && std::min(stop.promised_epoch, record.epoch) <= recovery_epoch;
+}
+
+}  // namespace
 
 std::optional<StoppedCopy> ApplyRegistration(StoppedCopy stop, const ShardRecord& replaced_record,
                                              const Incarnation& own) {
+  if (IsRevokedByRecovery(stop, replaced_record)) return std::nullopt;
   // A primary writes the incarnation of a start without etcd with its next membership change.
   const Incarnation replaced = FindIncarnation(replaced_record.incarnations, stop.id);
   if (replaced.number == 0 ||

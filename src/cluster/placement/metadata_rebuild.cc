@@ -433,7 +433,7 @@ Result<std::vector<MetadataTransaction::Write>> RebuildMetadata(
   };
   for (const auto& [name, node] : view.nodes) {
     NodeRecord record = node.record;
-    record.stop_id = 0;  // No copy is trusted in a rebuilt epoch.
+    record.stop_id = 0;  // Revokes a stop of version 0.5. ApplyRegistration revokes later ones.
     add_record(record);
   }
   std::ranges::for_each(PortReservations::BuildMemberRecords(view), add_record);

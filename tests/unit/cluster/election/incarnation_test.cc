@@ -84,6 +84,22 @@ TEST_F(StoppedCopyTest, RegistrationMustReplaceTheStoppedIncarnation) {
   EXPECT_FALSE(ApplyRegistration(stop_, record_, kOwn));
 }
 
+TEST_F(StoppedCopyTest, RecoveryRevokesEveryStopUntilTheNextElection) {
+  for (const auto field : {&ShardRecord::rebuilt_epoch, &ShardRecord::recovery_epoch}) {
+    ShardRecord record = record_;
+    record.epoch = record.*field = {100};
+    for (const uint64_t promised_epoch : {1, 100, 101}) {
+      stop_.promised_epoch = {promised_epoch};
+      EXPECT_FALSE(ApplyRegistration(stop_, record, kOwn)) << promised_epoch;
+    }
+    record.epoch = {101};
+    for (const uint64_t promised_epoch : {1, 100, 101}) {
+      stop_.promised_epoch = {promised_epoch};
+      EXPECT_EQ(ApplyRegistration(stop_, record, kOwn).has_value(), promised_epoch == 101);
+    }
+  }
+}
+
 TEST_F(StoppedCopyTest, OnlyMembersWithARoleAtEachRegistrationVouch) {
   stop_ = ApplyRegistration(stop_, record_, kOwn).value();
   EXPECT_THAT(stop_.vouching_copies.value(), ElementsAre(kPrimary, kReplica));
