@@ -2,7 +2,7 @@
 
 Trigger: n1 stops by SIGTERM, and the other two copies acknowledge more writes. etcd loses its data,
 and the operator follows the runbook. The nodes then start one after another, n1 first.
-With --fourth-copy, n2 has crashed before and was replaced by n4, so its export has an outdated copy.
+With --fourth-copy, n2 has crashed and was replaced by n4, so its export has an outdated copy.
 With --pause, the second node freezes for 3 s just after it has confirmed the stop of n1.
 Expected: the shard waits for the copies that have those writes.
 The bug: n1 proved its orderly stop against the rebuilt record, and was elected with its old log.
@@ -14,7 +14,7 @@ import signal
 import time
 
 from elections_support import PartitionedCluster
-from multi_host_cluster import execute_until_accepted, log_message, run_script, wait_until
+from multi_host_cluster import execute_until_accepted, log_message, run_script
 
 WRITE_COUNT = 100
 
@@ -70,8 +70,8 @@ def check_promise(arguments):
         if not isinstance(value, bytes):
             raise RuntimeError(f"the shard did not resume: {value!r}")
         return int(value) < expected_value, (
-            f"INCR has acknowledged {expected_value}; GET returns {int(value)} after all nodes have "
-            f"started; healthy={cluster.get_status()['healthy']}"
+            f"INCR has acknowledged {expected_value}; GET returns {int(value)} after all nodes "
+            f"have started; healthy={cluster.get_status()['healthy']}"
         )
 
 
