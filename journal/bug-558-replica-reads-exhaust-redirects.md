@@ -25,4 +25,5 @@ reads of the slot for up to 900 ms. If it is the only replica, such a client can
 
 **Tests.** `RequestOrderTest.ReplicaServesTheRetryOfARedirectedRead`, and
 `test_slow_script_renews_the_keys_that_were_alive_at_its_start` without the pause. Both fail without the
-fix. `ReplicaReadDoesNotOvertakeARedirectedScriptOrBlock` checks the other side.
+fix. `ReplicaReadDoesNotOvertakeARedirectedScriptOrBlock` checks the other side. The rolling restart
+that showed the bug failed no request in 12 runs.
