@@ -12,5 +12,10 @@ Such a slot is now behind like any other. With `--wait`, the command outlasts th
 and fails with the load's error after two minutes. `--force --accept-data-loss` opens the slots with
 their old data.
 
+That broke the fix of bug 526, as its test showed: a slot that was still lost in the source blocked
+the promotion again. A failed load is now accepted if the snapshot of the slot's latest state
+records its loss. That record also lists slots with only some lost keys, so such a slot whose load
+is being delayed opens with its old data, and the command's warning.
+
 Cost: a slot that cannot be loaded needs that flag, and one that can may delay the promotion by a
 minute. Test: `PromotionScenario.WaitsForALoadThatHasFailed`.

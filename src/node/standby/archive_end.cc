@@ -51,6 +51,15 @@ ArchiveEnd::ArchiveEnd(const archive::Catalog& catalog)
   }
 }
 
+SlotSet ArchiveEnd::ListLostSlots() const {
+  SlotSet slots;
+  for (const archive::RestorePlan& plan : plans_) {
+    const auto& snapshot = catalog_.shards.at(plan.shard).snapshots.at(plan.snapshot);
+    slots = slots | (plan.slots & snapshot.lost_slots);
+  }
+  return slots;
+}
+
 const archive::RestorePlan* ArchiveEnd::FindPlan(SlotId slot) const {
   const auto plan = std::ranges::find_if(plans_, [&](const archive::RestorePlan& candidate) {
     return candidate.slots.Contains(slot);

@@ -27,6 +27,8 @@ class ArchiveEnd {
 
   // `position` is the stored one, which may be behind in the log of the same owner.
   Continuation FindContinuation(SlotId slot, const StandbyPosition& position) const;
+  // The slots whose latest state in the archive begins with a snapshot that records their loss.
+  SlotSet ListLostSlots() const;
 
  private:
   const archive::RestorePlan* FindPlan(SlotId slot) const;

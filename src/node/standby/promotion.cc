@@ -241,13 +241,16 @@ class Promotion {
   // Waits until every slot has all that `catalog` has for it.
   Task<Status> CatchUpWithCatalog(const Catalog& catalog, MonotonicTime deadline) {
     const ArchiveEnd end(catalog);
+    // Their failed loads are accepted. No repetition can load a slot that the source has lost.
+    const SlotSet exempt_slots = options_.accepts_data_loss ? SlotSet::All() : end.ListLostSlots();
     const auto is_at_end = [&](const auto& entry) {
-      return (options_.accepts_data_loss && status_.unloadable_slots.Contains(entry.first)) ||
+      return (exempt_slots.Contains(entry.first) &&
+              status_.unloadable_slots.Contains(entry.first)) ||
              end.FindContinuation(entry.first, entry.second) == Continuation::kNone;
     };
     MonotonicTime load_deadline = kNoDeadline;
     const auto has_caught_up = [&]() -> Task<Result<bool>> {
-      if (!options_.accepts_data_loss && !status_.unloadable_slots.empty()) {
+      if (!(status_.unloadable_slots - exempt_slots).empty()) {
         load_deadline = std::min(load_deadline, runtime_.Now() + kLoadFailureTimeout);
         if (runtime_.Now() >= load_deadline) {
           co_return MakeError(ErrorCode::kTimeout, "{}", DescribeLag(status_));
