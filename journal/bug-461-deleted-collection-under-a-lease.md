@@ -25,7 +25,7 @@ sync takes one for each slot group.
 **Rejected, by reasoning.** Never deferring a merge: each rewritten file would then count with its live data, and a leaderboard of 40 GB would revoke
 every sync. Charging all garbage of the index: a copy without leases keeps up to a fifth, so that would revoke leases that cost nothing.
 
-**Cost.** Growth by new members cannot be told from growth by overwrites, so it is charged too, now up to the size of all newer runs. A sync during a
+**Cost.** The first version also charged growth by new members, which became [bug 557](bug-557-growth-is-charged-as-garbage.md). A sync during a
 mass deletion is revoked once, and its retry sends less.
 
 **Test.** `LeaseCapScenario.SourceKeepsAtMostTheCap`, whose eight cases with collections fail without the fix.

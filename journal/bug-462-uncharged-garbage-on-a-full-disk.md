@@ -18,5 +18,6 @@ charge. So the disk pressure ignores charged garbage.
 charged files, so the retry is charged nothing for them, even if compaction has no room.
 
 **Cost.** A sync from a nearly full node is revoked when clients delete enough, where it used to stop their writes.
+Under overwrites the first version revoked it in a loop, which was [bug 552](bug-552-scarce-disk-revokes-in-a-loop.md).
 
 **Test.** `LeasedGarbageScenario.NearlyFullSourceFreesDeletedValuesForNewOnes`.

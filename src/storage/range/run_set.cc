@@ -1,5 +1,7 @@
 #include "storage/range/run_set.h"
 
+#include <numeric>
+
 #include "runtime/async/combinators.h"
 #include "storage/log/repair_source.h"
 #include "storage/log/rewrite_space.h"
@@ -39,6 +41,24 @@ bool MustWaitForOtherMerge(std::span<const RunSummary> runs, uint64_t merge_id,
     partial_file_bytes += std::min(run.live_bytes, segment_bytes);
   }
   return has_other_merge_begun && partial_file_bytes > space_bytes / kPartialFileSpaceDivisor;
+}
+
+// The bytes that each slot has beyond what its members take at the size that they have in its
+// oldest run. Overwrites add such bytes, and new members do not.
+Task<uint64_t> EstimateReplacedBytes(Executor& executor, std::vector<RunRef> runs) {
+  std::vector<double> member_bytes(kSlotCount);
+  std::vector<double> excess_bytes(kSlotCount);
+  for (const RunRef& run : runs) {
+    for (const SlotRunRef& part : run->parts()) {
+      const auto disk_bytes = static_cast<double>(part->disk_bytes);
+      const auto added_count = static_cast<double>(std::max<int64_t>(part->member_count, 0));
+      double& size = member_bytes[part->slot.value];
+      if (size == 0 && added_count > 0) size = disk_bytes / added_count;
+      excess_bytes[part->slot.value] += std::max(0.0, disk_bytes - added_count * size);
+    }
+    co_await executor.Yield();
+  }
+  co_return static_cast<uint64_t>(std::reduce(excess_bytes.begin(), excess_bytes.end()));
 }
 
 }  // namespace
@@ -294,6 +314,8 @@ Task<> RunSet::WaitWhileDeferred(uint64_t merge_id, uint64_t initial_bytes) {
   while (IsMergeDeferred(merge_id)) {
     const uint64_t byte_count = co_await EstimateDeferredBytes(merge_id, initial_bytes);
     std::vector<DataFile*> files = ListInputFiles(merge_id);
+    // The estimate includes the garbage of earlier waits.
+    for (DataFile* file : files) file->ClearResidualBytes();
     std::erase_if(files, [](const DataFile* file) { return !file->defers_rewrite(); });
     for (DataFile* file : files) file->set_deferred_bytes(byte_count / files.size());
     context_.files.ChargeDeferredBytes();
@@ -318,22 +340,18 @@ Task<uint64_t> RunSet::EstimateDeferredBytes(uint64_t merge_id, uint64_t initial
                         must_minimize_garbage)) {
     cancelled_bytes = co_await EstimateCancelledBytes(context_.runtime, GetReservedRuns(merge_id));
   }
-  const std::vector<RunSummary> runs = Summarize();
-  const size_t first_index = FindReservedIndexes(merge_id).first_index;
+  const uint64_t replaced_bytes = co_await EstimateReplacedBytes(context_.runtime, GetRuns());
   uint64_t dead_bytes = 0;
-  uint64_t newer_bytes = 0;
-  for (size_t index = 0; index < runs.size(); ++index) {
-    const RunSummary& run = runs[index];
+  for (const RunSummary& run : Summarize()) {
     if (run.merge_id == merge_id ||
         (counts_other_runs && run.merge_id == 0 &&
          IsWorthRewriting(run.live_bytes, run.dead_bytes, must_minimize_garbage))) {
       dead_bytes += run.dead_bytes;
     }
-    if (index > first_index) newer_bytes += run.live_bytes;
   }
-  // Overwrites change no count. Each entry of a newer run replaces at most one older entry.
+  // Without the lease, merges would have made room for the overwrites since the first wait.
   const uint64_t growth_bytes = total_bytes - std::min(total_bytes, initial_bytes);
-  co_return dead_bytes + cancelled_bytes + std::min(growth_bytes, newer_bytes);
+  co_return dead_bytes + cancelled_bytes + std::min(growth_bytes, replaced_bytes);
 }
 
 std::vector<DataFile*> RunSet::ListInputFiles(uint64_t merge_id) {

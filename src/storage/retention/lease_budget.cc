@@ -231,9 +231,11 @@ LeaseBudget::Victim LeaseBudget::SelectVictim() const {
   Victim victim;
   uint64_t pinned_bytes = 0;
   uint64_t headroom_bytes = 0;
+  uint64_t residual_bytes = 0;
   for (const Account* account : accounts_) {
     pinned_bytes += SumPinnedBytes(account->usage_);
     headroom_bytes += account->usage_.headroom_bytes;
+    residual_bytes += account->usage_.residual_bytes;
     for (const LeaseClaim& claim : account->usage_.claims) {
       if (claim.pinned_bytes == 0) continue;
       if (victim.claim == nullptr || victim.claim->HasPriorityOver(claim)) {
@@ -246,8 +248,9 @@ LeaseBudget::Victim LeaseBudget::SelectVictim() const {
   if (charged_bytes > cap_bytes_ && pinned_bytes + charged_bytes - SumOpenCharges() > cap_bytes_) {
     return victim;
   }
-  const bool exceeds_limit =
-      pinned_bytes + headroom_bytes > cap_bytes_ || (is_over_limit_ && pinned_bytes > limit_bytes_);
+  // Residual bytes take no further disk space, and no revocation frees them.
+  const bool exceeds_limit = pinned_bytes + headroom_bytes > cap_bytes_ ||
+                             (is_over_limit_ && pinned_bytes - residual_bytes > limit_bytes_);
   return exceeds_limit ? victim : Victim{};
 }
 

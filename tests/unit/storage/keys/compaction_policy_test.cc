@@ -33,6 +33,17 @@ TEST(CompactionPolicyTest, RewritesLeasedFilesOnceGarbageExceedsLiveData) {
   EXPECT_EQ(SelectInputs({MakeSegment(50, true), MakeSegment(900)}), Indexes{0});
 }
 
+TEST(CompactionPolicyTest, ScarceSpaceChargesALeaseOnlyOnceCompactionWaitsForIt) {
+  CompactionLimits limits = kLimits;
+  limits.must_minimize_garbage = true;
+  const auto charge_first = [&](uint64_t unleased_live_bytes) {
+    const std::vector segments = {MakeSegment(800, true), MakeSegment(unleased_live_bytes)};
+    return ComputeDeferredBytes(segments, limits).front();
+  };
+  EXPECT_EQ(charge_first(900), 0);
+  EXPECT_EQ(charge_first(1000), 200);
+}
+
 TEST(CompactionPolicyTest, DoesNotRewriteMarkersThatLeasedFilesNeed) {
   EXPECT_EQ(SelectInputs({MakeSegment(700, true), {{.marker_bytes = 100}}}), Indexes{});
 }

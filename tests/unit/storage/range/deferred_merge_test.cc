@@ -6,7 +6,7 @@
 namespace pinkv {
 namespace {
 
-TEST(DeferredMergeTest, GrowthDuringTheDeferralIsChargedUntilTheDeferralEnds) {
+TEST(DeferredMergeTest, OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnds) {
   constexpr CollectionKey kLeaderboard{SlotId{7}, CollectionId{1}};
   constexpr int kRunCount = range::kTargetRunCount + 1;
   constexpr int kMembersPerRun = 250'000 / kRunCount;
@@ -34,6 +34,12 @@ TEST(DeferredMergeTest, GrowthDuringTheDeferralIsChargedUntilTheDeferralEnds) {
   const uint64_t run_bytes = harness.index->GetStatistics().disk_bytes / kRunCount;
   EXPECT_EQ(sum_deferred_bytes(), 0);
   write_run(kRunCount);
+  EXPECT_LT(sum_deferred_bytes(), run_bytes / 10) << "new members are no garbage";
+  for (int index = 0; index < kMembersPerRun; ++index) {
+    const int score = index * 2 * kRunCount;
+    harness.ApplyScore(kLeaderboard, fmt::format("member:{:08}", score), score, score + 0.5);
+  }
+  harness.TakeCheckpoint();
   EXPECT_GT(sum_deferred_bytes(), run_bytes / 2);
 
   for (const FileSetEntry& entry : leased_files) entry.file->data_file()->EndDeferral();
