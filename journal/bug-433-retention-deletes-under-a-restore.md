@@ -12,8 +12,13 @@ again from a new catalog. One of the two sees the other, without any clock. A re
 
 The pass also reads the registrations before it announces. Otherwise it would announce a time that an earlier reader keeps, and refuse a second reader for nothing.
 
-A later pass removes the announcement of an interrupted one once it has done the same deletions. In the first draft that could block a backup for good: a flush makes
-the next pass keep a backup that the interrupted one had announced. An announcement of backups therefore lapses after an hour, like a registration.
+An announcement outlives an interrupted pass, until a later one has done the same deletions.
+
+**Failed attempt.** At first only the restore read the announcements. Three of the simulator's fixed seeds then stopped the archive in the middle of a pass, and `archive status`
+went on offering a time that every restore refused. Now the catalog itself omits what is announced, and only retention sees through that.
+
+That uncovered a second cause, which the refusal had hidden. A plan names only a lower bound for its first log object, and the search for it took a missing object for the
+one that it needed. So the deletion of older, unneeded log failed a restore even under a valid registration. The search now skips objects that end before its position.
 
 **Rejected, by reasoning.** Reading the registrations for each shard only narrows the race. A permanent horizon would refuse every restore after the clocks had been ahead.
 
@@ -21,4 +26,4 @@ the next pass keep a backup that the interrupted one had announced. An announcem
 
 **What remains.** A standby, a feed or an export that starts at the very horizon can still meet a missing object. It then reports that, and has replaced nothing that it could keep.
 
-**Test.** `ArchiveScenario.RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot`.
+**Test.** `ArchiveScenario.RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot` and `SearchSkipsTheLogThatWasDeletedAfterThePlan`.

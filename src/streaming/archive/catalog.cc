@@ -59,6 +59,19 @@ Task<Result<std::vector<LogSpan>>> LoadSpans(Archive& archive, ShardId shard,
   co_return std::move(spans);
 }
 
+// One that is damaged is omitted, so that it cannot block every restore.
+Task<Result<std::map<std::string, Deletions>>> LoadAnnouncements(Archive& archive) {
+  const std::string directory(kDeletionsDirectory);
+  CO_ASSIGN_OR_RETURN(const auto children, co_await archive.ListChildren(directory));
+  std::map<std::string, Deletions> announcements;
+  for (const std::string& child : children) {
+    Result<Deletions> deletions = co_await archive.ReadHeader<Deletions>(directory + child);
+    if (!deletions && IsUnreadable(deletions.error())) continue;
+    CO_ASSIGN_OR_RETURN(announcements[directory + child], std::move(deletions));
+  }
+  co_return announcements;
+}
+
 }  // namespace
 
 Task<Result<std::map<uint64_t, BackupHeader>>> LoadBackups(Archive& archive,
@@ -69,8 +82,15 @@ Task<Result<std::map<uint64_t, BackupHeader>>> LoadBackups(Archive& archive,
 Task<Result<Catalog>> LoadCatalog(Archive& archive) {
   Catalog catalog;
   std::vector<Error>& errors = catalog.unreadable_objects;
+  // A pass whose announcement is gone has finished before the other listings.
+  CO_ASSIGN_OR_RETURN(catalog.announcements, co_await LoadAnnouncements(archive));
   // The backups come first, so the catalog has every snapshot that they name.
   CO_ASSIGN_OR_RETURN(catalog.backups, co_await LoadBackups(archive, errors));
+  for (const auto& [name, deletions] : catalog.announcements) {
+    for (const uint64_t sequence : deletions.backups) {
+      catalog.announced_backups.insert(catalog.backups.extract(sequence));
+    }
+  }
   CO_ASSIGN_OR_RETURN(const auto ids, co_await archive.ListNumbers(std::string(kShardsDirectory)));
   const auto load_shard = [&](size_t index) -> Task<Status> {
     const ShardId id{static_cast<uint32_t>(ids[index])};
@@ -129,13 +149,23 @@ Task<Result<std::optional<LogHeader>>> FindReadableLogHeader(
 Task<Result<uint64_t>> SearchLog(Archive& archive, ShardId shard, uint64_t first, uint64_t last,
                                  std::function<bool(const LogPoint&)> is_reached) {
   while (first < last) {
-    // A damaged object that the caller does not need must not fail the search.
+    // An object that the caller does not need may be damaged, or retention may have deleted it.
     std::vector<Error> errors;
     const uint64_t middle = first + (last - first) / 2;
-    CO_ASSIGN_OR_RETURN(const auto header,
-                        co_await FindReadableLogHeader(archive, shard, middle, last - 1, errors));
+    CO_ASSIGN_OR_RETURN(auto header,
+                        co_await FindReadableLogHeader(archive, shard, middle, last, errors));
+    if (!header) {
+      CO_ASSIGN_OR_RETURN(const uint64_t oldest,
+                          co_await FindLogSequence(archive, shard, LogEnd::kOldest));
+      if (middle < oldest && oldest <= last) {
+        CO_ASSIGN_OR_RETURN(header,
+                            co_await FindReadableLogHeader(archive, shard, oldest, last, errors));
+      }
+    }
     if (header && !is_reached(header->end())) {
-      first = middle + errors.size() + 1;
+      first = std::clamp(header->begin.sequence + 1, middle + 1, last);
+    } else if (header && !errors.empty() && !is_reached(header->begin)) {
+      co_return header->begin.sequence;
     } else {
       last = middle;
     }

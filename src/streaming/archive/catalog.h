@@ -14,11 +14,22 @@ struct ShardCatalog {
   std::vector<LogSpan> spans;                    // From the oldest log object that exists.
 };
 
+// What one pass of retention deletes. It is announced first, under kDeletionsDirectory.
+struct Deletions {
+  UnixMillis min_log_time = INT64_MIN;  // Log and snapshots from before this time.
+  std::vector<uint64_t> backups{};
+};
+
+inline constexpr std::string_view kDeletionsDirectory = "deletions/";
+
 struct Catalog {
   std::map<ShardId, ShardCatalog> shards;
   std::map<uint64_t, BackupHeader> backups;
   // About the objects that it omits because they are damaged, or were deleted during the load.
   std::vector<Error> unreadable_objects;
+  // Of running and interrupted passes, by name. No new reader may rely on what they delete.
+  std::map<std::string, Deletions> announcements{};
+  std::map<uint64_t, BackupHeader> announced_backups{};  // `backups` omits them.
 };
 
 Task<Result<Catalog>> LoadCatalog(Archive& archive);

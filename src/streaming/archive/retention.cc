@@ -16,15 +16,6 @@ namespace {
 
 constexpr Duration kRegistrationLifetime = 1h;
 constexpr Duration kRenewalInterval = 10min;
-constexpr std::string_view kDeletionsDirectory = "deletions/";
-
-// What one pass deletes. The header of its announcement.
-struct Deletions {
-  UnixMillis min_log_time = INT64_MIN;     // Log and snapshots from before this time.
-  std::map<uint64_t, UnixMillis> backups;  // Their times, by sequence number.
-  // After an interrupted pass, later ones may decide to keep those backups.
-  UnixMillis backups_expiry = 0;
-};
 
 // The earliest time that a registered reader needs. Deletes the expired registrations.
 Task<Result<UnixMillis>> FindReadersTime(Archive& archive) {
@@ -57,49 +48,45 @@ Status CheckComplete(const Catalog& catalog) {
                    catalog.unreadable_objects.front());
 }
 
-// The backups that are not `is_kept`, and that no reader needs.
-std::map<uint64_t, UnixMillis> SelectExpiredBackups(
-    const Catalog& catalog, UnixMillis readers_time,
-    const std::function<bool(uint64_t sequence)>& is_kept) {
-  std::map<uint64_t, UnixMillis> times;
-  for (const auto& [sequence, backup] : catalog.backups) {
-    if (backup.time < readers_time && !is_kept(sequence)) times[sequence] = backup.time;
+// What a pass has announced, and so hidden from new readers, may still have an earlier reader.
+struct Announced {
+  explicit Announced(Catalog& catalog) : announcements(std::exchange(catalog.announcements, {})) {
+    for (const auto& [sequence, backup] : catalog.announced_backups) backups.insert(sequence);
+    catalog.backups.merge(catalog.announced_backups);
   }
-  return times;
-}
 
-// By name. One that is damaged is omitted, so that it cannot block every restore.
-Task<Result<std::map<std::string, Deletions>>> LoadAnnouncements(Archive& archive) {
-  const std::string directory(kDeletionsDirectory);
-  CO_ASSIGN_OR_RETURN(const auto children, co_await archive.ListChildren(directory));
   std::map<std::string, Deletions> announcements;
-  for (const std::string& child : children) {
-    Result<Deletions> deletions = co_await archive.ReadHeader<Deletions>(directory + child);
-    if (!deletions && deletions.error().code == ErrorCode::kDataLoss) continue;
-    CO_RETURN_IF_ERROR(deletions);
-    if (deletions->backups_expiry < archive.runtime().GetUnixTime()) deletions->backups.clear();
-    announcements[directory + child] = std::move(*deletions);
+  std::set<uint64_t> backups;
+};
+
+// The backups that are announced or not `is_kept`, and that no reader needs.
+std::vector<uint64_t> SelectExpiredBackups(const Catalog& catalog, const Announced& announced,
+                                           UnixMillis readers_time,
+                                           const std::function<bool(uint64_t sequence)>& is_kept) {
+  std::vector<uint64_t> sequences;
+  for (const auto& [sequence, backup] : catalog.backups) {
+    if (backup.time < readers_time && (announced.backups.contains(sequence) || !is_kept(sequence)))
+      sequences.push_back(sequence);
   }
-  co_return announcements;
+  return sequences;
 }
 
 // `plan_deletions` gets the earliest time that a reader needs. `prune_shards` gets the minimum time
 // of the log, once the backups are gone from the archive and from `catalog`.
-Task<Status> RunPass(Archive& archive, Catalog& catalog,
+Task<Status> RunPass(Archive& archive, Catalog& catalog, const Announced& announced,
                      std::function<Deletions(UnixMillis)> plan_deletions,
                      std::function<Task<Status>(UnixMillis)> prune_shards) {
   CO_ASSIGN_OR_RETURN(const UnixMillis earlier_readers_time, co_await FindReadersTime(archive));
   const std::string name =
       fmt::format("{}{:016x}", kDeletionsDirectory, archive.runtime().GetRandom());
-  Deletions announced = plan_deletions(earlier_readers_time);
-  announced.backups_expiry = archive.runtime().GetUnixTime() + kRegistrationLifetime / 1ms;
-  CO_RETURN_IF_ERROR(co_await archive.WriteObject(name, Encode(announced)));
+  CO_RETURN_IF_ERROR(
+      co_await archive.WriteObject(name, Encode(plan_deletions(earlier_readers_time))));
   CO_ASSIGN_OR_RETURN(const UnixMillis readers_time, co_await FindReadersTime(archive));
   const Deletions deletions = plan_deletions(std::min(earlier_readers_time, readers_time));
   archive.runtime().ReachProbe("archive.deletions_planned");
 
   std::vector<std::string> names;
-  for (const auto& [sequence, time] : deletions.backups) {
+  for (const uint64_t sequence : deletions.backups) {
     names.push_back(GetBackupName(sequence));
     catalog.backups.erase(sequence);
   }
@@ -107,26 +94,15 @@ Task<Status> RunPass(Archive& archive, Catalog& catalog,
   CO_RETURN_IF_ERROR(co_await prune_shards(deletions.min_log_time));
 
   // An interrupted pass has left its announcement. That ends once its deletions are done.
-  CO_ASSIGN_OR_RETURN(const auto announcements, co_await LoadAnnouncements(archive));
   names = {name};
-  for (const auto& [other_name, other] : announcements) {
-    if (other_name != name && other.min_log_time <= deletions.min_log_time &&
-        std::ranges::none_of(other.backups, [&](const auto& backup) {
-          return catalog.backups.contains(backup.first);
-        })) {
+  for (const auto& [other_name, other] : announced.announcements) {
+    if (other.min_log_time <= deletions.min_log_time &&
+        std::ranges::none_of(
+            other.backups, [&](uint64_t sequence) { return catalog.backups.contains(sequence); })) {
       names.push_back(other_name);
     }
   }
   co_return co_await archive.DeleteObjects(std::move(names));
-}
-
-bool DeletesPlan(const Deletions& deletions, const RestorePlan& plan) {
-  if (plan.pieces.empty()) {
-    return std::ranges::count(deletions.backups | std::views::values, plan.time) > 0;
-  }
-  return std::ranges::any_of(plan.pieces, [&](const LogPiece& piece) {
-    return piece.begin.time < deletions.min_log_time;
-  });
 }
 
 // `kept_sequences` are all snapshots of the shard up to the newest of them.
@@ -246,6 +222,7 @@ Task<Status> AddBackup(Archive& archive, Catalog& catalog, const Timeline& timel
 
 Task<Result<UnixMillis>> ApplyRetention(Archive& archive, RetentionPolicy policy) {
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await LoadCatalog(archive));
+  const Announced announced(catalog);
   const Timeline timeline(catalog);
   const std::vector<TimeInterval> intervals = timeline.ListIntervals(SlotSet::All());
   if (intervals.empty()) co_return 0;
@@ -270,7 +247,7 @@ Task<Result<UnixMillis>> ApplyRetention(Archive& archive, RetentionPolicy policy
   const auto plan_deletions = [&](UnixMillis readers_time) {
     horizon = std::min(horizon, readers_time);
     return Deletions{timeline.FindOldestNeededTime(horizon),
-                     SelectExpiredBackups(catalog, readers_time, is_kept)};
+                     SelectExpiredBackups(catalog, announced, readers_time, is_kept)};
   };
   const auto prune_shards = [&](UnixMillis min_time) -> Task<Status> {
     for (const auto& [id, shard] : catalog.shards) {
@@ -278,16 +255,17 @@ Task<Result<UnixMillis>> ApplyRetention(Archive& archive, RetentionPolicy policy
     }
     co_return {};
   };
-  CO_RETURN_IF_ERROR(co_await RunPass(archive, catalog, plan_deletions, prune_shards));
+  CO_RETURN_IF_ERROR(co_await RunPass(archive, catalog, announced, plan_deletions, prune_shards));
   co_return std::max(intervals.back().from, horizon);
 }
 
 Task<Status> PruneBackups(Archive& archive, Catalog catalog, std::set<uint64_t> kept_sequences) {
   CO_RETURN_IF_ERROR(CheckComplete(catalog));
+  const Announced announced(catalog);
   const auto plan_deletions = [&](UnixMillis readers_time) {
-    return Deletions{.backups = SelectExpiredBackups(catalog, readers_time, [&](uint64_t sequence) {
-                       return kept_sequences.contains(sequence);
-                     })};
+    return Deletions{.backups = SelectExpiredBackups(
+                         catalog, announced, readers_time,
+                         [&](uint64_t sequence) { return kept_sequences.contains(sequence); })};
   };
   const auto prune_shards = [&](UnixMillis /*min_time*/) -> Task<Status> {
     for (const auto& [id, shard] : catalog.shards) {
@@ -296,7 +274,7 @@ Task<Status> PruneBackups(Archive& archive, Catalog catalog, std::set<uint64_t> 
     }
     co_return {};
   };
-  co_return co_await RunPass(archive, catalog, plan_deletions, prune_shards);
+  co_return co_await RunPass(archive, catalog, announced, plan_deletions, prune_shards);
 }
 
 Task<Result<std::vector<RestorePlan>>> ConfirmPlans(Archive& archive,
@@ -304,23 +282,13 @@ Task<Result<std::vector<RestorePlan>>> ConfirmPlans(Archive& archive,
   const UnixMillis time = plans.front().time;
   SlotSet slots;
   for (const RestorePlan& plan : plans) slots = slots | plan.slots;
-  // A pass whose announcement is gone has finished before the catalog is loaded.
-  CO_ASSIGN_OR_RETURN(const auto announcements, co_await LoadAnnouncements(archive));
   CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await LoadCatalog(archive));
-  std::vector<RestorePlan> confirmed;
-  if (!plans.front().pieces.empty()) {
-    CO_ASSIGN_OR_RETURN(confirmed, Timeline(catalog).PlanRestore(slots, time));
-  } else if (std::ranges::count(catalog.backups | std::views::values, time, &BackupHeader::time) >
-             0) {
-    confirmed.assign(plans.begin(), plans.end());
+  if (!plans.front().pieces.empty()) co_return Timeline(catalog).PlanRestore(slots, time);
+  if (std::ranges::count(catalog.backups | std::views::values, time, &BackupHeader::time) > 0) {
+    co_return std::vector(plans.begin(), plans.end());
   }
-  const auto is_deleted = [&](const RestorePlan& plan) {
-    return std::ranges::any_of(announcements,
-                               [&](const auto& entry) { return DeletesPlan(entry.second, plan); });
-  };
-  if (!confirmed.empty() && std::ranges::none_of(confirmed, is_deleted)) co_return confirmed;
   co_return MakeError(ErrorCode::kInvalidArgument,
-                      "retention is deleting the state of {}; select a later one",
+                      "retention is deleting the backup of {}; select a later one",
                       FormatTime(time));
 }
 

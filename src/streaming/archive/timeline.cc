@@ -162,8 +162,13 @@ std::vector<LogSpan> MakeTimesMonotonic(std::vector<LogSpan> spans) {
 }
 
 Timeline::Timeline(const Catalog& catalog) {
+  UnixMillis min_log_time = INT64_MIN;
+  for (const auto& [name, deletions] : catalog.announcements) {
+    min_log_time = std::max(min_log_time, deletions.min_log_time);
+  }
+  const auto is_announced = [&](const LogPiece& piece) { return piece.begin.time < min_log_time; };
   SpanGraph(catalog).VisitCoverages([&](TimeInterval interval, const RestorePlan& plan) {
-    coverages_.push_back({interval, plan});
+    if (std::ranges::none_of(plan.pieces, is_announced)) coverages_.push_back({interval, plan});
   });
   std::ranges::sort(coverages_, std::greater(),
                     [](const Coverage& coverage) { return coverage.interval.from; });

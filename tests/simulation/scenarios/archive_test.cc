@@ -572,22 +572,43 @@ TEST(ArchiveScenario, RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot) 
   ArchiveScenario scenario("restore beside retention", {.node_count = 3, .shard_count = 1},
                            {.log_retention = 16s, .retention = 16s, .snapshot_interval = 2s});
   scenario.RunFor(30s);
-  const auto get_earliest_time = [&] { return scenario.client.ListIntervals().front().from; };
   for (int refusal_count = 0, pass_count = 0; refusal_count < 2; ++pass_count) {
     ASSERT_LT(pass_count, 50);
+    const UnixMillis time = scenario.client.ListIntervals().front().from;
     scenario.RunUntilProbe("archive.deletions_planned", [&](SimulatedNode& node) {
       scenario.bucket().faults.blocked_hosts = {node.name()};
     });
-    const UnixMillis time = get_earliest_time();
     const Status status = scenario.client.Verify({.time = time});
+    // Nothing has been deleted yet, so only the announcement can cause a refusal.
+    const UnixMillis earliest_time = scenario.client.ListIntervals().front().from;
+    EXPECT_EQ(status.has_value(), earliest_time <= time);
+    if (!status) ++refusal_count;
     scenario.bucket().faults.blocked_hosts = {};
-    if (status) continue;
-    ++refusal_count;
-    EXPECT_THAT(status.error().message, HasSubstr("retention is deleting"));
-    EXPECT_EQ(scenario.client.progress.bytes_total, 0);
+    scenario.RunFor(500ms);
   }
   scenario.RunFor(20s);
   EXPECT_LE(scenario.ListObjects("/deletions/").size(), 1);
+}
+
+TEST(ArchiveScenario, SearchSkipsTheLogThatWasDeletedAfterThePlan) {
+  ArchiveScenario scenario("search after a deletion", {.node_count = 3, .shard_count = 1});
+  scenario.RunFor(5min);
+  const auto run_task = [&](auto task) {
+    return scenario.simulation().RunTask(scenario.client_machine(), std::move(task)).value();
+  };
+  const auto source = run_task(archive::Archive::Open(scenario.client_machine(),
+                                                      scenario.options().node.open_object_store,
+                                                      scenario.client.location()));
+  using archive::LogPoint;
+  constexpr uint64_t kLastSequence = 180;
+  for (const uint64_t oldest : {2, 5, 170}) {
+    const LogPoint begin = run_task(archive::ReadLogHeader(*source, {0}, oldest)).begin;
+    for (uint64_t sequence = 1; sequence < oldest; ++sequence) {
+      scenario.bucket().objects.erase("s3://archive/" + archive::GetLogName({0}, sequence));
+    }
+    const auto is_reached = [&](const LogPoint& end) { return end.position > begin.position; };
+    EXPECT_EQ(run_task(archive::SearchLog(*source, {0}, 1, kLastSequence, is_reached)), oldest);
+  }
 }
 
 TEST(ArchiveScenario, DamagedMissingOrForeignObjectChangesNothing) {
