@@ -773,3 +773,17 @@ today's.
 - [542: a restart revoked leases while another copy opened](bug-542-opening-copy-revokes-leases.md)
 - [543: an export returned to a restarted former primary](bug-543-export-returns-to-former-primary.md)
 - [544: a waiting XREADGROUP that is redirected has created its consumer](bug-544-redirected-xreadgroup-creates-consumer.md)
+- [545: the remedy for `copy_missing` retired the node with the new disk](bug-545-declaration-retires-a-replaced-node.md)
+- [546: persistent phpredis with a password was not recognized](bug-546-persistent-phpredis-is-not-recognized.md)
+- [547: a resize that drained a full second host waited for itself](bug-547-resize-waits-for-its-own-drain.md)
+- [548: with one shard down, an export never writes a key](bug-548-export-waits-for-stopped-shard.md)
+- [549: a promotion treats a slowly uploading shard as lost](bug-549-promotion-treats-slow-shard-as-lost.md)
+- [550: after `recover-etcd`, an orderly stop made a stale copy trusted](bug-550-recover-etcd-trusts-stale-copy.md)
+- [551: a starting node confirmed SUBSCRIBE before it had links](bug-551-subscription-confirmed-without-links.md)
+- [552: a sync from nearly full disks was revoked in a loop](bug-552-scarce-disk-revokes-in-a-loop.md)
+- [553: `recover-shard` through a seed of 0.5 gave two primaries](bug-553-recovery-through-a-seed-of-0.5.md)
+- [554: subscribers of ordinary patterns were disconnected](bug-554-simple-patterns-are-disconnected.md)
+- [555: a promotion hangs after slots have moved away and back](bug-555-promotion-hangs-after-returned-slots.md)
+- [556: after one long refused pipeline, the later short ones reorder (open)](bug-556-long-pipeline-unprotects-later-ones.md)
+- [557: the sync of a growing collection was revoked in a loop](bug-557-growth-is-charged-as-garbage.md)
+- [558: replica reads exhausted redis-py's redirects in a rolling restart](bug-558-replica-reads-exhaust-redirects.md)

@@ -141,7 +141,7 @@ checked again after the fixes.
 | --- | --- |
 | A backup from before a mass deletion is pruned once the data has regrown to half of it | The documented rule. It cannot tell new data from a restore. |
 | A backup to a URL during which a shard is recovered counts as later than the loss, and is pruned | By reading |
-| An announcement of deletions refuses restores of intact backups if the store fails every DELETE, or for days if its pass was interrupted while the clocks were ahead | By reading |
+| An announcement of deletions refuses restores of intact backups if the store fails every DELETE, or for days if its pass was interrupted while the clocks were ahead | By reading, before the last correction of [bug 433](bug-433-retention-deletes-under-a-restore.md) |
 | A store without a free block is not pruned after a lower `--log-retention` | Seen in both versions |
 | `flush` and `restore` cannot resolve a change on a shard that was removed meanwhile | By reading |
 | `recover-shard` on a promoted cluster, from a copy older than the promotion, makes that shard follow the old archive again | By reading |

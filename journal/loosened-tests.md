@@ -184,9 +184,9 @@ Independent testers (models) that wrote none of the changes read the tests that 
 | Test | Change | Verdict of the second reader |
 | --- | --- | --- |
 | The simulator's operator (`CheckedCluster`) | After the faults, it declares every wiped or rolled-back disk that reports `copy_missing` (bug 397) | It does not check that another voter had restarted or was silent, so a needless wait passes every seed. `DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun` is the remaining guard. It also bypasses the `pinkv` command, which hid bug 545. |
-| `CopiesThatAreWronglyDeclaredOffStopServingWithTheirLease`, `RecoveryOfTheFirstPrimaryStopsItsUnknownSuccessor` | They require a refusal first, and after a wrong `--disk-lost` wait 35 s before they check that the old primary has stopped (bug 402) | One reader calls that wait weaker. The other finds that it matches the new promise. |
+| `CopiesThatAreWronglyDeclaredOffStopServingWithTheirLease`, `RecoveryOfTheFirstPrimaryStopsItsUnknownSuccessor` | They require a refusal first, and after a wrong `--disk-lost` wait 35 s before they check that the old primary has stopped (bug 402) | One reader calls that wait weaker. The other finds that it matches the new promise. Since 1bb6917a, a variant of each with a true declaration checks at once again; that has no second reader. |
 | `VoterThatStartsWithoutEtcdDoesNotRejoinTheSilentPrimary` | It checks only that the recovery is refused | Both readers note that. The other recovery fence scenarios are as strict. |
-| `test_recover_shard_refuses_a_seed_of_the_previous_release` | Deleted when the previous release became 0.5 | One reader accepted that. The other found no replacement, and bug 553 behind it. |
+| `test_recover_shard_refuses_a_seed_of_the_previous_release` | Deleted when the previous release became 0.5 | One reader accepted that. The other found no replacement, and bug 553 behind it. It is restored. |
 | `queue_clients/celery_app.py` | It uses the shipped transport, and its producer suppresses `OperationalError` | That also covers `test_celery_loses_no_job`, where a failed `delay()` in a planned move used to end the producer. Only the overload test should suppress it. |
 | `tools/harness/resp.py` | It strips `CLUSTERDOWN-` for every test | Slightly weaker: only the phpredis tests would notice a misplaced prefix |
 | The reproduction of bug 22 | It also accepts `copy_missing`, because the node creates no empty successor | It no longer exercises the cause. Only the unchanged unit test `RebuiltRecordsNameEveryCopyOnDiskAndTolerateOneMissingVoter` does. |
@@ -198,7 +198,7 @@ Independent testers (models) that wrote none of the changes read the tests that 
 | `PushFollowsTheReplyOfTheRunningRequest`, `ReplicaReadDoesNotOvertakeARedirectedWrite`, `Level5Test.ExpiryReadsEachName...` | They required bugs 418, 414 and 510 | Stricter, as is `test_standby.py` |
 | `WatchedBlockIsAbortedInsteadOfRedirected` | It required bug 406 | As strict. A new test keeps the redirect for another shard. |
 | `test_repeated_command_keeps_the_writes_of_the_targets_clients` | It required bug 508 | It requires the refusal, and still restarts over an unfinished export |
-| `test_slow_script_renews_the_keys_that_were_alive_at_its_start` | A pause of 0.5 s after a redirected replica read | As strict for expiry. The pause works around the cause of bug 558. |
+| `test_slow_script_renews_the_keys_that_were_alive_at_its_start` | A pause of 0.5 s after a redirected replica read | As strict for expiry. The pause worked around the cause of bug 558, and went with its fix. |
 | `StartFromBeforeTheRecordedStopOutdatesItsDisk`, formerly `DiskFromBeforeTheRecordedStopWaitsForEtcd`, and the rest of `outage_test.cc` | The old disk may now start | As strict: it requires the write and its survival |
 | `test_etcd_rollback.py`, and the lost-handoff and operations scenarios | They declare a disk lost (bug 397) | They keep their assertions, but no longer require recovery without an operator |
 | The salvage and regression scenarios | Another description of the survivor, and the file `ports` | They keep their assertions |
@@ -220,3 +220,5 @@ Independent testers (models) that wrote none of the changes read the tests that 
 | The reproduction of bug 428 | The original cuts the source off before `promote --force`, which now refuses, and is inconclusive. The adapted case cuts it off at the mark. |
 | The reproductions of bugs 409 and 411 | `celery_loses_jobs.py` uses the shipped transport. With the old one, that of bug 409 still lost jobs in 1 of 2 runs. |
 | The expected failures of bugs 468, 471 and 529 | Stronger triggers than the finders'; see their entries |
+| `DeferredMergeTest.OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnds` | Its predecessor required a charge for new members, which was bug 557. It requires none for those, and the same charge for overwrites. |
+| `archive_test.cc` (586f7b52) and `abandoned_watch_test.cc` (2e89c8ea) | Edited with the corrections of bugs 433 and 534 |
