@@ -221,4 +221,4 @@ Independent testers (models) that wrote none of the changes read the tests that 
 | The reproductions of bugs 409 and 411 | `celery_loses_jobs.py` uses the shipped transport. With the old one, that of bug 409 still lost jobs in 1 of 2 runs. |
 | The expected failures of bugs 468, 471 and 529 | Stronger triggers than the finders'; see their entries |
 | `DeferredMergeTest.OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnds` | Its predecessor required a charge for new members, which was bug 557. It requires none for those, and the same charge for overwrites. |
-| `archive_test.cc` (586f7b52) and `abandoned_watch_test.cc` (2e89c8ea) | Edited with the corrections of bugs 433 and 534 |
+| `RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot` (586f7b52) | It now requires a refusal exactly if the time is no longer offered. It no longer checks the error's text, or that the verification had counted no bytes. |
