@@ -463,7 +463,7 @@ def test_stale_node_refuses_a_rollback_that_another_node_has_detected(start_clus
 )
 def test_unanswered_command_reports_an_unknown_outcome(build, command):
     def answer_only_queries(listener):
-        reply = b'{"revision":1,"seeds":[],"shards":[0],"format_level":5}'
+        reply = b'{"revision":1,"seeds":[],"shards":[0],"format_level":6}'
         while True:
             with listener.accept()[0] as connection:
                 if command[0].encode() in connection.recv(4096):

@@ -115,9 +115,16 @@ def test_health_reports_an_etcd_alarm_and_an_outage(cluster):
         [member] = json.loads(run_etcdctl(cluster, "endpoint", "status", "--write-out=json"))
         return member["Status"]
 
+    def count_steal_time_steps():
+        """On a busy host, a node writes its record at most once for each rise of 10%."""
+        records = run_etcdctl(cluster, "get", "--prefix", "/pinkv/nodes/")
+        return sum(map(int, re.findall(r'"stolen_cpu_percent":(\d+)', records))) // 10
+
+    step_count = count_steal_time_steps()
     raft_index = fetch_etcd_status()["raftIndex"]
     time.sleep(5)  # Each node checks etcd at least once.
-    assert fetch_etcd_status()["raftIndex"] == raft_index
+    write_count = fetch_etcd_status()["raftIndex"] - raft_index
+    assert write_count <= count_steal_time_steps() - step_count
 
     # etcdctl cannot raise an alarm.
     member_id = fetch_etcd_status()["header"]["member_id"]

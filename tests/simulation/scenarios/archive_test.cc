@@ -582,7 +582,11 @@ TEST(ArchiveScenario, RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot) 
     // Nothing has been deleted yet, so only the announcement can cause a refusal.
     const UnixMillis earliest_time = scenario.client.ListIntervals().front().from;
     EXPECT_EQ(status.has_value(), earliest_time <= time);
-    if (!status) ++refusal_count;
+    if (!status) {
+      ++refusal_count;
+      EXPECT_THAT(status.error().message, HasSubstr("the earliest restorable time is"));
+      EXPECT_EQ(scenario.client.progress.bytes_total, 0);
+    }
     scenario.bucket().faults.blocked_hosts = {};
     scenario.RunFor(500ms);
   }
