@@ -787,3 +787,6 @@ today's.
 - [556: after one long refused pipeline, the later short ones reorder (open)](bug-556-long-pipeline-unprotects-later-ones.md)
 - [557: the sync of a growing collection was revoked in a loop](bug-557-growth-is-charged-as-garbage.md)
 - [558: replica reads exhausted redis-py's redirects in a rolling restart](bug-558-replica-reads-exhaust-redirects.md)
+- [559: after `accept-loss` in the source, a promotion dropped that slot's writes](bug-559-promotion-skips-an-accepted-loss.md)
+- [560: small new members hide leased garbage from the cap](bug-560-small-members-hide-leased-garbage.md)
+- [561: while a store refuses DELETE, each retention pass slows the catalog](bug-561-refused-deletes-slow-the-catalog.md)

@@ -14,7 +14,7 @@ was charged for a backlog that it had not caused, and was revoked at once.
 | Only the change for residual bytes | 81 | Unfinished after 85 s |
 | Both changes | 11 | 63 s |
 
-Those are single runs on a busy machine. At 300 writes/s the sync takes 8 attempts and 61 s, where 0.5 took one attempt and 52 s.
+Those are single runs on a busy machine. Two more with both changes took 6 attempts and 61 s, and for an independent tester (model) 23 attempts, 114 s and 150 failed batches. At 300 writes/s the sync takes 8 attempts and 61 s, where 0.5 took one attempt and 52 s.
 
 **What remains.** Such a disk cannot keep both a lease and the garbage, so either writes or the sync give way. In that run 57 batches of writes failed; 0.5 also becomes `disk-full` there.
 

@@ -222,5 +222,8 @@ Independent testers (models) that wrote none of the changes read the tests that 
 | The expected failures of bugs 468, 471 and 529 | Stronger triggers than the finders'; see their entries |
 | `DeferredMergeTest.OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnds` | Its predecessor required a charge for new members, which was bug 557. It requires none for those, and the same charge for overwrites. |
 | `RestoreDuringARetentionPassIsRefusedBeforeItChangesASlot` (586f7b52) | It now requires a refusal exactly if the time is no longer offered. It checks the refusal's text, and that nothing was read. |
-| `test_health_reports_an_etcd_alarm_and_an_outage` | It required no write to etcd for 5 s, and failed on a host with 10% of steal time, which each node rightly publishes. A probe under load found that field as the only change. It now allows one write for each published rise, and none otherwise. |
+| `test_health_reports_an_etcd_alarm_and_an_outage` | It required no write to etcd for 5 s, and failed on a host with 10% of steal time, which each node rightly publishes. A probe under load found that field as the only change. It now allows one write for each 10% by which that field rises, and none otherwise. A second reader (model) found it as strict while the field is constant, but a rise of 30% in one write allows three. |
 | `test_unanswered_command_reports_an_unknown_outcome` | Its mock node reports format level 6, because `recover-shard` now refuses level 5. |
+
+An independent tester (model) has since read some of those. `DeferredMergeTest`, `AdvancesWithoutEtcd` and the adapted reproductions of bugs 399 and 428 are as strict.
+`ExpiresOnlyWhatTheSourceHas` is looser by its added second, and is not restored: it should wait until every shard has caught up.

@@ -241,8 +241,8 @@ class Promotion {
   // Waits until every slot has all that `catalog` has for it.
   Task<Status> CatchUpWithCatalog(const Catalog& catalog, MonotonicTime deadline) {
     const ArchiveEnd end(catalog);
-    // Their failed loads are accepted. No repetition can load a slot that the source has lost.
-    const SlotSet exempt_slots = options_.accepts_data_loss ? SlotSet::All() : end.ListLostSlots();
+    // Their failed loads are accepted.
+    SlotSet exempt_slots = options_.accepts_data_loss ? SlotSet::All() : SlotSet();
     const auto is_at_end = [&](const auto& entry) {
       return (exempt_slots.Contains(entry.first) &&
               status_.unloadable_slots.Contains(entry.first)) ||
@@ -253,7 +253,10 @@ class Promotion {
       if (!(status_.unloadable_slots - exempt_slots).empty()) {
         load_deadline = std::min(load_deadline, runtime_.Now() + kLoadFailureTimeout);
         if (runtime_.Now() >= load_deadline) {
-          co_return MakeError(ErrorCode::kTimeout, "{}", DescribeLag(status_));
+          // The log after a snapshot may end its loss, which only the repeated load has ruled out.
+          exempt_slots = end.ListLostSlots();
+          if (!(status_.unloadable_slots - exempt_slots).empty())
+            co_return MakeError(ErrorCode::kTimeout, "{}", DescribeLag(status_));
         }
       }
       CO_ASSIGN_OR_RETURN(const bool has_read_logs, HasReadLogs(status_, catalog));

@@ -1,4 +1,4 @@
-"""Promise DUR-7: `recover-etcd` from all nodes' exports loses no acknowledged write.
+"""Promise: `recover-etcd` from all nodes' exports loses no acknowledged write.
 
 Trigger: n1 stops by SIGTERM, and the other two copies acknowledge more writes. etcd loses its data,
 and the operator follows the runbook. The nodes then start one after another, n1 first.

@@ -1,4 +1,4 @@
-"""Promise DUR-2: a write that is answered MOVED never executes.
+"""Promise: a write that is answered MOVED never executes.
 
 Trigger: a new consumer waits in XREADGROUP BLOCK, and the shard's primary hands over.
 Expected: the command gets MOVED and leaves no trace.

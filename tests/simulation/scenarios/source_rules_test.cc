@@ -245,5 +245,21 @@ TEST(SourceRulesScenario, LostSlotOfTheSourceIsLostOnTheStandbyUntilItsRepair) {
   }
 }
 
+TEST(SourceRulesScenario, PromotionHasTheWritesAfterAnAcceptedLoss) {
+  TwoRegions regions("accepted loss before a promotion");
+  Scenario& source = regions.source();
+  const std::string key = regions.MakeKey("key");
+  source.CallPrimary({"SET", key, "old"});
+  regions.StartAndLoad();
+  LoseMigratedSlot(regions, source);
+  regions.RunFor(70s);  // The delay between the standby's failed loads reaches its maximum.
+  source.RunAdminCommand({"accept-loss", std::to_string(source.slot().value)});
+  ASSERT_EQ(source.CallPrimary({"SET", key, "new"}), R"("OK")");
+  ArchiveClient(source).WaitUntilRestorable();
+  regions.DestroySource();
+  ASSERT_EQ(DescribeResult(regions.Run(regions.Promote({.waits = true}))), "OK");
+  EXPECT_EQ(regions.standby().CallPrimary({"GET", key}), R"("new")");
+}
+
 }  // namespace
 }  // namespace pinkv
