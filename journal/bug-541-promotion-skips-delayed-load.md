@@ -19,3 +19,5 @@ is being delayed opens with its old data, and the command's warning.
 
 Cost: a slot that cannot be loaded needs that flag, and one that can may delay the promotion by a
 minute. Test: `PromotionScenario.WaitsForALoadThatHasFailed`.
+
+That exemption reopened this bug for a loss that the log had ended. [Bug 559](bug-559-promotion-skips-an-accepted-loss.md) has its correction, which also covers that remainder.
