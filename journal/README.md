@@ -790,3 +790,4 @@ today's.
 - [559: after `accept-loss` in the source, a promotion dropped that slot's writes](bug-559-promotion-skips-an-accepted-loss.md)
 - [560: small new members hide leased garbage from the cap](bug-560-small-members-hide-leased-garbage.md)
 - [561: while a store refuses DELETE, each retention pass slows the catalog](bug-561-refused-deletes-slow-the-catalog.md)
+- [562: `status` reported an etcd with a slow disk as unreachable](bug-562-status-waits-for-its-own-probe.md)

@@ -227,3 +227,5 @@ Independent testers (models) that wrote none of the changes read the tests that 
 
 An independent tester (model) has since read some of those. `DeferredMergeTest`, `AdvancesWithoutEtcd` and the adapted reproductions of bugs 399 and 428 are as strict.
 `ExpiresOnlyWhatTheSourceHas` is looser by its added second, and is not restored: it should wait until every shard has caught up.
+
+`LocalClusterTest` repeats `status` for up to 30 s while it reports that etcd does not answer, and runs alone ([bug 562](bug-562-status-waits-for-its-own-probe.md)). Any other degradation still fails it at once.

@@ -16,8 +16,12 @@ foreach(directory IN LISTS unit_directories)
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE
       pinkv_${module} simulated_environment GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+  gtest_discover_tests(${module}_test DISCOVERY_MODE PRE_TEST TEST_FILTER "-LocalClusterTest.*"
+      PROPERTIES TIMEOUT 600)
 endforeach()
+# These run real processes against real timeouts, so they must not share the disk with other tests.
+gtest_discover_tests(cli_test DISCOVERY_MODE PRE_TEST TEST_FILTER "LocalClusterTest.*"
+    PROPERTIES TIMEOUT 600 RUN_SERIAL TRUE)
 add_dependencies(cli_test pinkv)
 
 add_subdirectory(simulation)

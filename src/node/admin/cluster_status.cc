@@ -498,13 +498,19 @@ Task<Json> CollectClusterStatus(NodeLoop& loop) {
   NodeReports reports;
   Status read_status;
   Status write_status;
+  Notifier read_finished(loop.runtime);
   (void)co_await RunConcurrently(loop.runtime, 3, 3, [&](size_t index) -> Task<Status> {
     if (index == 0) {
       reports = co_await FetchNodeReports(loop.runtime, *view, loop.GetNodeCredentials());
+    } else if (index == 1) {
+      read_status =
+          co_await WithTimeout(loop.runtime, kEtcdProbeTimeout, ProbeEtcdRead(*loop.metadata));
+      read_finished.NotifyAll();
     } else {
-      const auto probe_etcd = index == 1 ? ProbeEtcdRead : ProbeEtcdWrite;
-      (index == 1 ? read_status : write_status) =
-          co_await WithTimeout(loop.runtime, kEtcdProbeTimeout, probe_etcd(*loop.metadata));
+      // A read that arrives after the transaction would wait for etcd's sync of it.
+      co_await read_finished.WaitFor(kEtcdProbeTimeout / 4);
+      write_status =
+          co_await WithTimeout(loop.runtime, kEtcdProbeTimeout, ProbeEtcdWrite(*loop.metadata));
     }
     co_return {};
   });

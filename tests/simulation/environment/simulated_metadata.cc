@@ -15,6 +15,9 @@ class SimulatedMetadata::Client final : public MetadataStore {
   Task<Result<MetadataEntry>> Get(std::string key) override {
     ++server_.request_count_;
     CO_RETURN_IF_ERROR(co_await TransmitMessage());
+    if (const Duration delay = server_.log_sync_end_ - server_.host_.Now(); delay > 0s) {
+      co_await runtime_.Sleep(delay);
+    }
     MetadataEntry entry = server_.Get(key);
     if (const auto& stale = server_.stale_snapshot_) {
       const auto found = std::ranges::find(stale->entries, key, &MetadataEntry::key);
@@ -38,6 +41,7 @@ class SimulatedMetadata::Client final : public MetadataStore {
     ++server_.request_count_;
     ++server_.transaction_count_;
     has_unconfirmed_commit_ = true;
+    server_.log_sync_end_ = server_.host_.Now() + server_.faults_.log_sync_duration;
     if (!server_.alarms_.empty() || !server_.is_writable_) {
       CO_RETURN_IF_ERROR(co_await TransmitMessage());
       co_return MakeError(ErrorCode::kUnavailable, "simulated etcd refuses writes");

@@ -29,6 +29,8 @@ struct MetadataFaults {
   double broken_watch_probability = 0;
   // The longest time that a failing call takes.
   Duration timeout = 2s;
+  // Get waits this long after the start of a transaction, as it does for etcd's sync of its log.
+  Duration log_sync_duration{};
 };
 
 // It must outlive its clients and their tasks.
@@ -83,6 +85,7 @@ class SimulatedMetadata {
                      std::shared_ptr<Outcome> outcome);
 
   Runtime& host_;
+  MonotonicTime log_sync_end_{};
   std::mt19937_64 random_;
   MetadataFaults faults_;
   bool is_available_ = true;

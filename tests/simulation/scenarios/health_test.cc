@@ -136,6 +136,15 @@ TEST(HealthScenarioTest, ReportsAReplicaThatCannotReachEtcd) {
   scenario.ExpectRecovery();
 }
 
+TEST(HealthScenarioTest, StatusDoesNotWaitForItsOwnTransactionOnASlowEtcd) {
+  HealthScenario scenario("slow etcd disk");
+  scenario.RunFor(10s);  // The transactions of the bootstrap end.
+  scenario.metadata().faults().log_sync_duration = 700ms;
+  const Json status = scenario.FetchStatus();
+  EXPECT_EQ(status.at("etcd_reachable"), true);
+  EXPECT_EQ(status.at("healthy"), true);
+}
+
 TEST(HealthScenarioTest, ReportsAnEtcdAlarmWithoutATransaction) {
   HealthScenario scenario("etcd alarm");
   const uint64_t transaction_count = scenario.metadata().transaction_count();

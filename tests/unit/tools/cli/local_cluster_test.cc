@@ -20,7 +20,14 @@ using testing::HasSubstr;
 
 class LocalClusterTest : public testing::Test {
  protected:
-  ~LocalClusterTest() override { RunLocal("down"); }
+  ~LocalClusterTest() override {
+    RunLocal("down");
+    if (!HasFailure()) return;
+    for (const char* name : {"n1", "n2", "n3", "n4"}) {
+      fmt::print("{}.log:\n{}\n", name,
+                 ReadTextFile(fmt::format("{}/{}.log", path_, name)).value_or(""));
+    }
+  }
 
   // The exit code, and standard output and standard error together.
   static std::pair<int, std::string> RunPinkv(const std::string& arguments) {
@@ -50,7 +57,18 @@ class LocalClusterTest : public testing::Test {
             port_));
   }
 
-  Json GetStatus() { return Json::parse(RunAdmin("status --json").second); }
+  // Repeats the command only while etcd does not answer, as during a stall of its disk.
+  std::pair<int, std::string> RunStatus(const std::string& flags = "") {
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (true) {
+      auto result = RunAdmin("status " + flags);
+      const bool is_etcd_stalled = result.second.contains("etcd is unreachable") ||
+                                   result.second.contains(R"("etcd_reachable": false)");
+      if (!is_etcd_stalled || std::chrono::steady_clock::now() > deadline) return result;
+    }
+  }
+
+  Json GetStatus() { return Json::parse(RunStatus("--json").second); }
 
   std::optional<BackgroundProcess> FindProcess(const std::string& name) {
     return BackgroundProcess::Find(path_ + "/" + name);
@@ -80,7 +98,7 @@ TEST_F(LocalClusterTest, ReplacesANodeAndResumesAfterDown) {
   EXPECT_THAT(RunAdmin("status"), ExitsWith(1, "no seed is available"));
   EXPECT_THAT(RunLocal("up", "--shards 3"), ExitsWith(1, "was created with 2"));
   ASSERT_THAT(RunLocal("up"), ExitsWith(0));
-  EXPECT_THAT(RunAdmin("status"), ExitsWith(0, "Cluster healthy: 4 of 4 nodes up"));
+  EXPECT_THAT(RunStatus(), ExitsWith(0, "Cluster healthy: 4 of 4 nodes up"));
   EXPECT_THAT(RunAdmin("verify"), ExitsWith(0, "Verified 2 shards"));
 }
 
