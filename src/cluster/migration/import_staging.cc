@@ -55,7 +55,7 @@ Task<> AppendWhileLogIsIdle(CopyContext& context) {
 
 std::vector<LeaseId> ListStagedImports(const CopyContext& context) {
   std::vector<LeaseId> downloads = context.transfers.ListStagedDownloads();
-  std::erase(downloads, LeaseId{context.self.copy.value});  // The full sync.
+  std::erase_if(downloads, [&](LeaseId id) { return IsSyncDownload(context.self.copy, id); });
   return downloads;
 }
 

@@ -156,6 +156,29 @@ TEST(SlotSyncScenario, DeadSourceIsLeftWithinSeconds) {
   }
 }
 
+// Bug 469. The sweep of abandoned imports needs up to 10 s, and each group has its own download id.
+TEST(SlotSyncScenario, LaterGroupResumesAfterALongOutageOfItsSource) {
+  ClusterOptions options = MakeOptions(/*transfer_time=*/128s);
+  options.node.sync_group_bytes = kDataBytes / 2;
+  GroupSync scenario("source is away during the second group", options);
+  scenario.ReplaceReplica();
+  scenario.RunFor(1min);
+  scenario.WaitForProbe("sync.group_published");
+  scenario.RunFor(45s);
+  DownloadTable& staging = scenario.GetStore(scenario.receiver).leases().staging();
+  const LeaseId download = staging.ListDownloads().at(0);
+  const std::vector<StagedFile> files = staging.ListFiles(download);
+  scenario.InjectFault(FaultKind::kCrash, *scenario.remaining, 13s);
+  scenario.RunFor(12s);
+  EXPECT_THAT(staging.ListFiles(download),
+              testing::Contains(testing::Field(&StagedFile::id, files.at(0).id)));
+  scenario.WaitForProbe("sync.installed");
+  EXPECT_GE(scenario.GetProbeCount("transfer.file_reused") +
+                scenario.GetProbeCount("transfer.file_resumed"),
+            files.size());
+  scenario.HealAndCheckConvergence();
+}
+
 // Bugs 140 and 321. The writes replace the data about once during the sync.
 TEST(SlotSyncScenario, HotShardSyncsWithoutPacingUnderACapOfAFifteenthOfItsData) {
   ClusterOptions options = MakeOptions();
