@@ -13,6 +13,8 @@ struct CompactionCandidate : SegmentUsage {
   uint64_t section_count = 0;
   size_t dropped_range_count = 0;
   bool is_salted = true;
+  // The fraction of the shard's slots that lie between its first and its last section.
+  double slot_share = 1;
 };
 
 struct CompactionPlan {
