@@ -53,6 +53,21 @@ std::vector<MemoryBlock> PrefaultHugePages(size_t count, const std::stop_token& 
   return pages;
 }
 
+// The `files` of a slot group are read in ranges as large as those of a restart that also loads the
+// installed groups.
+uint64_t ChooseMinRangeBytes(KeySpace& space, const FileSet& files) {
+  if (!space.context().is_seeding || space.segments().listed().empty()) return kMinBatchBytes;
+  uint64_t index_bytes = 0;
+  const auto add_file = [&](const FileSetEntry& entry) {
+    index_bytes += entry.file->sections().end().index_offset();
+  };
+  std::ranges::for_each(files, add_file);
+  for (const SegmentHandle handle : space.segments().listed()) {
+    add_file(space.segments()[handle].content);
+  }
+  return std::max(kMinBatchBytes, index_bytes / kMaxSlotRangeCount);
+}
+
 uint64_t ComputeMaxMemoryBytes(uint64_t index_bytes) {
   return index_bytes / kMinPutEntryBytes * kMemoryBytesPerKey;
 }
@@ -169,7 +184,8 @@ Task<Status> KeyLoader::Load(FileSet files, const VerifiedIndexes& indexes) {
         file.file->sections().data_end() - CountLiveBytes(file);
     if (segments_.size() % kFilesPerStep == 0) co_await runtime.Yield();
   }
-  partition_ = co_await PartitionSlots(runtime, files, kMinBatchBytes, kMaxSlotRangeCount);
+  partition_ = co_await PartitionSlots(runtime, files, ChooseMinRangeBytes(space_, files),
+                                       kMaxSlotRangeCount);
   for (const uint64_t index_bytes : partition_.index_bytes) {
     table_depths_.push_back(KeyTable::ComputeDepth(index_bytes / kMinPutEntryBytes));
   }
