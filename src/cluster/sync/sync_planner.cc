@@ -152,8 +152,8 @@ std::optional<size_t> SyncPlanner::StartGroup(const SyncView& view) {
     }
   }
   if (!new_index) return std::nullopt;
-  groups_.at(*new_index) = {.slots =
-                                SelectSlots(FindUnassignedSlots(view.missing_slots), source->copy)};
+  groups_.at(*new_index) = {
+      .slots = SelectSlots(FindUnassignedSlots(view.missing_slots), source->copy, view)};
   return BeginAttempt(*new_index, source->copy, view);
 }
 
@@ -167,7 +167,9 @@ size_t SyncPlanner::BeginAttempt(size_t index, CopyId source, const SyncView& vi
   if (group.is_too_large && has_slot_sizes()) {
     group_bytes_ = std::clamp(CountBytes(group.slots) / 2, limits_.min_bytes, group_bytes_);
   }
-  if (group.is_too_large || source != group.source) group.slots = SelectSlots(group.slots, source);
+  if (group.is_too_large || source != group.source) {
+    group.slots = SelectSlots(group.slots, source, view);
+  }
   group = {.slots = std::move(group.slots),
            .source = source,
            .state = GroupState::kDownloading,
@@ -280,11 +282,14 @@ std::optional<size_t> SyncPlanner::FindIndexForNewGroup(const SyncView& view) co
   return unused - groups_.begin();
 }
 
-SlotSet SyncPlanner::SelectSlots(const SlotSet& candidates, CopyId source) const {
+SlotSet SyncPlanner::SelectSlots(const SlotSet& candidates, CopyId source,
+                                 const SyncView& view) const {
   if (!has_slot_sizes()) return candidates;
   const uint64_t source_bytes =
       std::max(limits_.initial_bytes, GetSourceState(source).safe_group_bytes);
-  return SelectSlotGroup(candidates, slot_bytes_, std::min(source_bytes, group_bytes_));
+  const uint64_t max_bytes =
+      view.is_repair ? std::min(group_bytes_, limits_.max_repair_bytes) : group_bytes_;
+  return SelectSlotGroup(candidates, slot_bytes_, std::min(source_bytes, max_bytes));
 }
 
 }  // namespace pinkv

@@ -31,6 +31,8 @@ struct GroupSizeLimits {
   uint64_t min_bytes = 0;
   uint64_t initial_bytes = 0;  // For a source whose rate is unknown.
   uint64_t max_bytes = 0;      // Bounds what a failure costs.
+  // Applies too while the shard lacks a copy.
+  uint64_t max_repair_bytes = UINT64_MAX;
   // A group exceeds `initial_bytes` only while the shard is expected to log at most this much
   // during its download.
   uint64_t max_logged_bytes = 0;
@@ -50,6 +52,7 @@ struct SyncView {
   LogAddress commit_address;
   std::vector<SyncSource> sources;  // The preferred one first.
   size_t max_download_count = 1;
+  bool is_repair = false;
 };
 
 enum class GroupState {
@@ -136,7 +139,7 @@ class SyncPlanner {
   std::optional<size_t> FindIndexForNewGroup(const SyncView& view) const;
   bool WouldIdleSourceBeFaster(const SlotGroup& group, const SyncView& view) const;
   uint64_t EstimateSafeGroupBytes(const SlotGroup& group, const SyncView& view) const;
-  SlotSet SelectSlots(const SlotSet& candidates, CopyId source) const;
+  SlotSet SelectSlots(const SlotSet& candidates, CopyId source, const SyncView& view) const;
   size_t BeginAttempt(size_t index, CopyId source, const SyncView& view);
 
   std::array<std::optional<SlotGroup>, kMaxSyncDownloadCount> groups_;

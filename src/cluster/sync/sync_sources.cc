@@ -47,7 +47,8 @@ SyncView BuildSyncView(const CopyContext& context, const ShardMetadata& metadata
                 .missing_slots = context.store.missing_slots(),
                 .cursor = context.store.GetApplyCursor(),
                 .commit_address = context.store.commit_address(),
-                .max_download_count = is_repair ? 2U : 1U};
+                .max_download_count = is_repair ? 2U : 1U,
+                .is_repair = is_repair};
   const ClusterView& cluster = *context.cluster.view();
   for (const Member& member : ListSyncSources(context, metadata)) {
     view.sources.push_back({member.copy, IsEligibleSource(metadata.record(), member.copy),

@@ -82,6 +82,21 @@ class SyncPlannerTest : public testing::Test {
                  .sources = {{kReplica}, {kPrimary}}};
 };
 
+TEST_F(SyncPlannerTest, PlannedMoveThatLosesItsSourceContinuesInTheGroupsOfARepair) {
+  planner_ = {};
+  planner_.SetSlotSizes(std::vector<uint64_t>(kSlotCount, kSlotBytes),
+                        {.initial_bytes = 8192 * kSlotBytes,
+                         .max_bytes = 8192 * kSlotBytes,
+                         .max_repair_bytes = 2048 * kSlotBytes});
+  const size_t index = StartGroup();
+  EXPECT_EQ(GetGroup(index).slots, MakeSlots(0, 8192));
+  FailGroup(index, GroupFailure::kAbandoned);
+  view_.sources = {{kPrimary}};
+  view_.is_repair = true;
+  EXPECT_EQ(RunGroup(/*logged_bytes=*/0), 2048U);
+  EXPECT_EQ(RunGroup(/*logged_bytes=*/0), 2048U);
+}
+
 TEST_F(SyncPlannerTest, TakesAllSlotsAtOnceWithoutSizes) {
   planner_ = {};
   view_.max_download_count = 2;
