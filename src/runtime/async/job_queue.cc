@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "base/logging.h"
+#include "runtime/async/thread_affinity.h"
 
 namespace pinkv {
 
@@ -28,6 +29,8 @@ bool JobQueue::StartFallbackThread() {
 void JobQueue::TryStartThread() {
   try {
     threads_.emplace_back([this](const std::stop_token& stop_token) { RunJobs(stop_token); });
+    // It has inherited the affinity of the calling thread, which may be pinned.
+    ResetThreadAffinity(threads_.back().native_handle());
   } catch (const std::system_error& error) {
     static std::atomic<bool> has_warned = false;
     if (has_warned.exchange(true)) return;

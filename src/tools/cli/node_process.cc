@@ -31,6 +31,7 @@
 #include "runtime/uring/loop_pool.h"
 #include "runtime/uring/uring_runtime.h"
 #include "server/scripting/interrupt_timer.h"
+#include "tools/cli/cpu_pinner.h"
 #include "tools/cli/files.h"
 #include "tools/cli/memory_sampler.h"
 #include "tools/cli/quantities.h"
@@ -152,6 +153,8 @@ Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset
   Runtime& control = *loops.runtimes()[kControlLoopIndex];
   std::optional<SpawnedTask<void>> node_task;
 
+  CpuPinner pinner;
+  const std::jthread pinner_thread = pinner.StartUpdates();
   // Stopping the loops takes every thread, so none runs them until all have started.
   std::promise<bool> all_started;
   const std::shared_future<bool> may_run = all_started.get_future();
@@ -162,6 +165,7 @@ Status RunThreads(Node& node, LoopPool& loops, size_t thread_count, const sigset
       threads.emplace_back([&, may_run, index] {
         if (!may_run.get()) return;
         ConfigureLoopThread(index, memory_bytes / kPoolMemoryDivisor / thread_count);
+        const CpuPinner::Registration registration(pinner);
         loops.RunThread(index);
       });
     }
