@@ -65,6 +65,7 @@ class InputTick {
 
   static bool LowersRate(const Window& with_tick, const Window& without_tick);
 
+  Duration ChooseInterval(MonotonicTime now) const;
   void UpdateMode();
   bool IsWindowComplete(const Window& window) const;
   bool IsLoadSufficient(const Window& window) const;

@@ -137,6 +137,31 @@ TEST_F(InputTickTest, IntervalGrowsByHalfUnderHighLoad) {
   EXPECT_EQ(tick.interval(), kInterval);
 }
 
+TEST_F(InputTickTest, HighRequestRateDoublesTheIntervalAtALowerLoad) {
+  const auto run_with_load = [&](double request_rate, double load) {
+    tick.SetThreadLoad(load, /*uses_io_threads=*/false);
+    RunOpenLoop(1s, request_rate);
+    return tick.interval();
+  };
+  EXPECT_EQ(run_with_load(19'000, 0.7), kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.5), kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.6), 2 * kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.45), 2 * kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.35), kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.6), 2 * kInterval);
+  EXPECT_EQ(run_with_load(19'000, 0.6), kInterval);
+}
+
+TEST_F(InputTickTest, ClosedLoopsKeepTheirRateAtALoadThatDoublesTheInterval) {
+  tick.SetThreadLoad(0.7, /*uses_io_threads=*/false);
+  for (const auto [client_count, latency] :
+       {std::pair{50, 1000us}, {128, 1900us}, {128, 3000us}, {512, 5000us}}) {
+    EXPECT_GT(RunClosedLoop(30s, client_count, latency).request_rate,
+              0.98 * client_count * (1.0s / latency))
+        << client_count << " clients, " << latency / 1us << " us";
+  }
+}
+
 TEST_F(InputTickTest, ZeroIntervalDisablesIt) {
   tick = InputTick(0s);
   EXPECT_EQ(RunOpenLoop(1s, 100'000).active_fraction, 0);

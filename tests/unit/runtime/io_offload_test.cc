@@ -69,6 +69,15 @@ TEST(IoOffloadTest, TickingThreadKeepsItsSendsUpToAHigherLoad) {
   EXPECT_TRUE(thread.offload.offloads_sends());
 }
 
+TEST(IoOffloadTest, TickingThreadKeepsItsReadsUpToAHigherLoad) {
+  Thread thread(4);
+  thread.is_ticking = true;
+  thread.RunFor(1s, 740us);
+  EXPECT_FALSE(thread.offload.offloads_reads());
+  thread.RunFor(1s, 780us);
+  EXPECT_TRUE(thread.offload.offloads_reads());
+}
+
 TEST(IoOffloadTest, NeedsASpareCoreForEachBusyThread) {
   Thread first(2);
   Thread second(2);
