@@ -113,6 +113,43 @@ TEST(UringRuntimeTest, DeferredInputArrivesWithAndWithoutTheTick) {
   server->RunTask([&]() -> Task<> { co_await server->Sleep(10ms); }());
 }
 
+TEST(UringRuntimeTest, PolledSocketsSendInTheOrderOfTheirInput) {
+  struct Peer final : InputListener {
+    void HandleReadableSocket() override { input_order->push_back(index); }
+    std::unique_ptr<Socket> socket;
+    size_t index = 0;
+    std::vector<size_t>* input_order = nullptr;
+  };
+  constexpr size_t kSocketCount = 41;
+  const auto runtime = UringRuntime::Create().value();
+  const auto listener = runtime->network().Listen({"127.0.0.1", 0}).value();
+  std::vector<size_t> request_order;
+  std::vector<size_t> reply_order;
+  std::array<Peer, kSocketCount> clients;
+  std::array<Peer, kSocketCount> servers;
+  const auto start_peer = [](Peer& peer, size_t index, std::vector<size_t>& input_order) {
+    peer.index = index;
+    peer.input_order = &input_order;
+    peer.socket->DeferInputToTick();
+    EXPECT_EQ(peer.socket->TryReceive(peer), ReceiveOutcome::kPending);
+  };
+  for (size_t index = 0; index < kSocketCount; ++index) {
+    clients[index].socket =
+        runtime->RunTask(runtime->network().Connect({"127.0.0.1", listener->port()})).value();
+    servers[index].socket = runtime->RunTask(listener->Accept()).value();
+    start_peer(clients[index], index, reply_order);
+    start_peer(servers[index], index, request_order);
+  }
+  // The stride is coprime to the count, so the requests arrive in another order than the replies'.
+  for (size_t count = 1; count <= kSocketCount; ++count) {
+    clients[7 * count % kSocketCount].socket->Send("request");
+    runtime->RunUntil([&] { return request_order.size() == count; });
+  }
+  for (const Peer& server : servers) server.socket->Send("reply");
+  runtime->RunUntil([&] { return reply_order.size() == kSocketCount; });
+  EXPECT_EQ(reply_order, request_order);
+}
+
 // Such a silence would end a refused pipeline whose sender has not stopped.
 TEST(UringRuntimeTest, PauseBeforeAReadIsNoSilenceOfTheSender) {
   struct PausingListener final : InputListener {
