@@ -239,6 +239,9 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
 }
 
 bool ValueCache::Adopt(SlotId slot, KeyEntry& entry, Item item, int level) {
+  if (GetChunkIndex(entry.cache_position) == 0) {
+    level = std::max(level, clock_.GetLevel(entry.cache_position));
+  }
   const ItemHeader header{
       .digest = entry.digest,
       .slot = slot,
@@ -252,6 +255,12 @@ bool ValueCache::Adopt(SlotId slot, KeyEntry& entry, Item item, int level) {
   entry.cache_position = position;
   WriteItem(position, header, item);
   return true;
+}
+
+uint64_t ValueCache::CountAdoptableBytes() const {
+  // Garbage and probation items may occupy the memory for further chunks.
+  if (memory_bytes() + GetMaxChunkBytes() > capacity_bytes_) return 0;
+  return std::max<int64_t>(-ComputeOccupancyExcess() / 100, 0);
 }
 
 bool ValueCache::IsStorable(const ItemHeader& header, Item item) const {

@@ -59,12 +59,15 @@ class ValueCache {
   using ItemVisitor = absl::FunctionRef<bool(SlotId, Item, int)>;
   // One bounded step. Returns false at the end. Items that move meanwhile may be missed.
   bool Scan(ScanCursor& cursor, ItemVisitor visit) const;
-  // Stores the key's current value with another cache's access level, unless it is cached. Returns
-  // false, and evicts nothing, if the cache is full.
+  // Stores the key's current value with an access level of at least `level`, unless it is cached.
+  // Returns false, and evicts nothing, if the cache is full.
   bool Adopt(SlotId slot, KeyEntry& entry, Item item, int level);
+  // The approximate bytes that Adopt accepts until then.
+  uint64_t CountAdoptableBytes() const;
 
   // At most 4 GiB are used.
   void SetCapacity(uint64_t capacity_bytes);
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
   uint64_t memory_bytes() const { return probation_.size_bytes + main_.size_bytes; }
 
  private:

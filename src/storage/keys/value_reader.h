@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "storage/keys/cache_filler.h"
 #include "storage/keys/key_index.h"
 #include "storage/keys/peer_value_source.h"
 #include "storage/keys/value_cache.h"
@@ -74,6 +75,7 @@ class ValueReader {
     MonotonicTime start_time_ = runtime_.Now();
   };
 
+  void CountColdRead(const KeyEntry& entry);
   StoredRecord LocateRecord(SlotId slot, const KeyEntry& entry) const;
   // The key's entry, unless its record has been replaced or moved since LocateRecord.
   KeyEntry* FindUnchangedEntry(const StoredRecord& stored) const;
@@ -124,6 +126,7 @@ class ValueReader {
   RecordLog& log_;
   const LogFlusher& flusher_;
   ValueCache cache_;
+  CacheFiller filler_;
   // The last result of IsDamagedChunkAcceptable for each scope, by file and offset. A repair asks
   // for the records of a chunk one after another.
   std::map<ReadScope, std::pair<std::pair<FileId, uint64_t>, bool>> inspected_chunks_;
