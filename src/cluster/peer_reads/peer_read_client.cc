@@ -23,10 +23,14 @@ constexpr int kCreditsPerHedge = 20;
 constexpr int kMaxHedgeCredits = 32 * kCreditsPerHedge;
 
 constexpr Duration kMinReplyTimeout = 8ms;
-// A copy that answers more slowly than this is no better than a throttled disk.
+// Bounds what a silent copy adds to the wait in a long local queue.
+constexpr Duration kMaxExtendedReplyTimeout = 200ms;
+// A copy that answers more slowly than this is no better than a throttled disk with a short queue.
 constexpr Duration kMaxUsefulLatency = 40ms;
 constexpr Duration kLatencyLifetime = 1s;
 constexpr Duration kLoadLifetime = 200ms;
+// As in ReadLoadMeter.
+constexpr Duration kUtilizationDecayTime = 50ms;
 // After a miss or a reported stall. A copy that lags behind a checkpoint misses every read.
 constexpr Duration kMissBackoff = 10ms;
 constexpr Duration kConnectionTimeout = 2s;
@@ -53,9 +57,14 @@ class PeerReadChannel {
   void set_is_leaving(bool is_leaving) { is_leaving_ = is_leaving; }
   Duration GetReplyTimeout() const { return std::max(kMinReplyTimeout, 2 * GetLatency()); }
 
-  bool IsAvailable() const {
+  // `local_delay` is the wait for this node's disk.
+  bool IsAvailable(Duration local_delay) const {
     const MonotonicTime now = runtime_.Now();
-    if (now < available_time_ || GetLatency() > kMaxUsefulLatency) return false;
+    // The other copy's queue drains while it gets no reads.
+    const Duration idle_time = pending_.empty() ? now - reply_time_ : Duration{};
+    const bool is_faster =
+        local_delay > kMaxUsefulLatency && GetLatency() - idle_time < local_delay;
+    if (now < available_time_ || (GetLatency() > kMaxUsefulLatency && !is_faster)) return false;
     return pending_.empty() || (pending_.size() < kMaxPendingReadCount &&
                                 now - pending_.begin()->second.send_time < 2 * GetReplyTimeout());
   }
@@ -63,8 +72,11 @@ class PeerReadChannel {
   // A disk that has not met its cap is assumed to have `default_cap`, unless that is 0.
   double EstimateUtilization(double default_cap) const {
     const double cap = load_.cap > 0 ? load_.cap : default_cap;
-    if (cap <= 0 || runtime_.Now() - reply_time_ > kLoadLifetime) return 0;
-    return std::max(load_.utilization, load_.reads_per_second / cap);
+    const Duration age = runtime_.Now() - reply_time_;
+    if (cap <= 0 || age > kLoadLifetime) return 0;
+    // The recent rate may be that of this copy's own burst, which has ended.
+    const double decay = std::exp(-std::chrono::duration<double>(age) / kUtilizationDecayTime);
+    return std::max(load_.utilization * decay, load_.reads_per_second / cap);
   }
   size_t pending_count() const { return pending_.size(); }
 
@@ -177,14 +189,19 @@ class PeerReadClient final : public PeerValueSource {
 
   std::optional<Duration> RequestRecord(SlotId slot, const KeyDigest& digest, Reason reason,
                                         const std::shared_ptr<PeerRead>& read) override {
-    PeerReadChannel* channel = SelectChannel(reason);
+    const ReadLoad local = meter().GetLoad(context_.runtime.Now());
+    const Duration local_delay = meter().EstimateQueueDelay(local.cap);
+    PeerReadChannel* channel = SelectChannel(reason, local, local_delay);
     if (channel == nullptr) return std::nullopt;
     const Result<RecordAddress> record = records_.LocateRecord(slot, digest);
     if (!record) return std::nullopt;
     context_.runtime.ReachProbe(reason == Reason::kNewRead ? "peer_read.spilled"
                                                            : "peer_read.hedged");
     channel->QueueRead(*record, read);
-    return channel->GetReplyTimeout();
+    if (reason == Reason::kLateRead) return channel->GetReplyTimeout();
+    // An earlier local read would not finish sooner, and would be the record's second one.
+    return std::max(channel->GetReplyTimeout(),
+                    std::min(2 * local_delay, kMaxExtendedReplyTimeout));
   }
 
   void UpdateChannels() {
@@ -219,17 +236,17 @@ class PeerReadClient final : public PeerValueSource {
     return members;
   }
 
-  PeerReadChannel* SelectChannel(Reason reason) {
-    const ReadLoad local = meter().GetLoad(context_.runtime.Now());
+  PeerReadChannel* SelectChannel(Reason reason, const ReadLoad& local, Duration local_delay) {
     const bool is_late = reason == Reason::kLateRead;
     if (!is_late) {
       hedge_credits_ = std::min(hedge_credits_ + 1, kMaxHedgeCredits);
     } else if (hedge_credits_ < kCreditsPerHedge) {
       return nullptr;
     }
-    if (!is_late && !local.is_stalled && local.utilization < kSpillUtilization) return nullptr;
-    // Any disk that answers is better than a stalled one, whatever its estimated cap.
-    double max_utilization = local.is_stalled ? HUGE_VAL : local.utilization - kMinUtilizationGap;
+    const bool is_congested = local.is_stalled || local_delay > kMaxUsefulLatency;
+    if (!is_late && !is_congested && local.utilization < kSpillUtilization) return nullptr;
+    // Any disk that answers sooner is better than a congested one, whatever its estimated cap.
+    double max_utilization = is_congested ? HUGE_VAL : local.utilization - kMinUtilizationGap;
     if (is_late) max_utilization = kMaxHedgeUtilization;
     // A disk that makes reads late may be failing, so its cap says little about the others.
     const double default_cap = is_late ? 0 : local.cap;
@@ -237,7 +254,8 @@ class PeerReadClient final : public PeerValueSource {
     PeerReadChannel* best = nullptr;
     std::pair<double, size_t> best_load;
     for (PeerReadChannel& channel : channels_) {
-      if (!channel.IsAvailable() || channel.EstimateUtilization(default_cap) > max_utilization) {
+      if (!channel.IsAvailable(local_delay) ||
+          channel.EstimateUtilization(default_cap) > max_utilization) {
         continue;
       }
       // A read makes a copy that is being replaced apply its log again, which only a cap justifies.

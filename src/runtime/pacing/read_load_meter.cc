@@ -91,4 +91,10 @@ ReadLoad ReadLoadMeter::GetLoad(MonotonicTime now) const {
   return load;
 }
 
+Duration ReadLoadMeter::EstimateQueueDelay(double cap) const {
+  if (cap <= 0) return {};
+  const std::lock_guard lock(mutex_);
+  return std::chrono::duration_cast<Duration>(1s * (static_cast<double>(pending_count_) / cap));
+}
+
 }  // namespace pinkv

@@ -28,6 +28,8 @@ class ReadLoadMeter {
   void BeginRead(MonotonicTime now);
   void EndRead(MonotonicTime start_time, MonotonicTime now);
   ReadLoad GetLoad(MonotonicTime now) const;
+  // The time that the pending reads take at `cap` reads per second. 0 if `cap` is 0.
+  Duration EstimateQueueDelay(double cap) const;
 
  private:
   // The value of `completed_count_` at `time`.
