@@ -15,19 +15,33 @@ constexpr int64_t kMinGainPercent = 60;
 constexpr int64_t kPathMarginPercent = 15;
 // Bounds the time of choosing successors, which runs on an event loop during a failover.
 constexpr size_t kMaxRefinementCount = 16;
+// A successor that is overloaded by its primaries counts as having this much more load, in percent
+// of that of the shard. Without a bound, the only node that has no flag would get every primary.
+constexpr int64_t kOverloadPenaltyPercent = 125;
 // Keeps sums of the numbers from etcd from overflowing.
 constexpr uint64_t kMaxShardLoad = uint64_t{1} << 40;
+
+bool HasFailureFlag(const NodeRecord& node) {
+  return node.is_retired || node.is_down || node.is_stopping || node.is_disk_full ||
+         node.is_disk_failed;
+}
 
 // Gives each primary of the source to the least loaded of its other voters, the heaviest first.
 std::vector<size_t> EvacuateNode(PrimaryLoadGraph& graph, size_t source_index) {
   std::vector<size_t> shard_indexes = graph.nodes()[source_index].shard_indexes;
   std::ranges::sort(shard_indexes, {},
                     [&](size_t index) { return std::pair(-graph.shards()[index].load, index); });
-  const auto get_rank = [&](size_t index) {
-    const PrimaryLoadGraph::Node& node = graph.nodes()[index];
-    return std::tuple(index == source_index, !AcceptsPrimaries(*node.record), node.load);
-  };
   for (const size_t shard_index : shard_indexes) {
+    const int64_t penalty = graph.shards()[shard_index].load * kOverloadPenaltyPercent / 100;
+    const auto get_rank = [&](size_t index) {
+      const PrimaryLoadGraph::Node& node = graph.nodes()[index];
+      const NodeRecord& record = *node.record;
+      // A node that is overloaded without a primary has a slow disk or CPU.
+      const bool is_unfit = HasFailureFlag(record) || record.is_cpu_starved ||
+                            (record.is_overloaded && node.shard_indexes.empty());
+      return std::tuple(index == source_index, is_unfit,
+                        node.load + (record.is_overloaded ? penalty : 0));
+    };
     const std::vector<size_t>& voters = graph.shards()[shard_index].voter_indexes;
     if (!voters.empty()) graph.ApplyMove({shard_index, std::ranges::min(voters, {}, get_rank)});
   }
@@ -171,8 +185,7 @@ void PrimaryLoadGraph::ApplyMove(const Move& move) {
 }
 
 bool CanServePrimaries(const NodeRecord& node) {
-  return !node.is_retired && !node.is_down && !node.is_stopping && !node.is_disk_full &&
-         !node.is_disk_failed && !node.is_overloaded;
+  return !HasFailureFlag(node) && !node.is_overloaded;
 }
 
 bool AcceptsPrimaries(const NodeRecord& node) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/condition.h"
 #include "cluster/metadata/failure_domains.h"
@@ -18,6 +19,11 @@ constexpr double kMaxDiskUtilization = 0.98;
 // The learned cap stays low for a while after a disk has recovered. A disk that really is this slow
 // shows in its log writes.
 constexpr double kMinReadCap = 500;
+// A disk at its cap counts only if the node's own clients cause this share of that rate. A node
+// that mostly reads for other copies would relieve them by taking over a primary.
+constexpr double kMinOwnReadRatio = 0.75;
+// It spans several periods of a throttle.
+constexpr Duration kOwnReadSampleTime = 400ms;
 // Three failed samples in a row set the flag. It clears 9 to 15 s after the last one.
 constexpr int kFailedSampleScore = 3;
 constexpr int kOverloadScore = 9;
@@ -50,7 +56,28 @@ Task<Status> CheckLogWrites(NodeLoop& loop) {
   co_return {};
 }
 
-// Takes kSampleInterval.
+Task<uint64_t> CountColdReadsOfLoop(NodeLoop& loop) {
+  uint64_t count = 0;
+  for (const auto& [shard, copy] : loop.open_copies) count += copy->store.context().cold_read_count;
+  co_return count;
+}
+
+Task<uint64_t> CountColdReads(NodeLoop& loop) {
+  const auto counts = co_await loop.CallOnAllLoops<uint64_t>(CountColdReadsOfLoop);
+  co_return std::reduce(counts.begin(), counts.end());
+}
+
+// Per second, for the node's own clients and from any disk.
+Task<double> MeasureColdReadRate(NodeLoop& loop) {
+  const MonotonicTime start_time = loop.runtime.Now();
+  const uint64_t start_count = co_await CountColdReads(loop);
+  co_await loop.runtime.Sleep(kOwnReadSampleTime);
+  // The sum falls when a copy closes.
+  const uint64_t count = std::max(co_await CountColdReads(loop), start_count) - start_count;
+  co_return static_cast<double>(count) / ToFractionalSeconds(loop.runtime.Now() - start_time);
+}
+
+// Takes at least kSampleInterval.
 Task<Status> TakeSample(NodeLoop& loop) {
   const MonotonicTime start_time = loop.runtime.Now();
   const Duration start_cpu_time = loop.node.cpu_time_per_core;
@@ -63,7 +90,8 @@ Task<Status> TakeSample(NodeLoop& loop) {
     CO_RETURN_IF_ERROR(status);
   }
   const ReadLoad reads = loop.node.read_load.GetLoad(loop.runtime.Now());
-  if (reads.cap >= kMinReadCap && reads.reads_per_second >= reads.cap * kMaxDiskUtilization) {
+  if (reads.cap >= kMinReadCap && reads.reads_per_second >= reads.cap * kMaxDiskUtilization &&
+      co_await MeasureColdReadRate(loop) >= reads.cap * kMinOwnReadRatio) {
     co_return MakeError(ErrorCode::kLimitExceeded, "reads are at the disk's IOPS cap");
   }
   co_return {};

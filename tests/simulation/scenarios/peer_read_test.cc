@@ -41,6 +41,38 @@ class PeerReadFixture : public Scenario {
     PINKV_CHECK(simulation().RunTask(node.machine(), GetStore(node).WaitForCheckpoint(cut)));
   }
 
+  bool IsOverloaded(const SimulatedNode& node) {
+    return GetView().HasNodeFlag(node.name(), &NodeRecord::is_overloaded);
+  }
+
+  void ThrottleReads(uint64_t reads_per_second) {
+    for (SimulatedNode& node : nodes()) {
+      node.disk().options().reads_per_second = reads_per_second;
+      node.disk().options().burst_duration = 100ms;
+    }
+  }
+
+  // One client reads each key. Returns the answers per second.
+  double MeasureClosedLoopRate() {
+    const ShardRecord& shard = GetShard(source_shard());
+    const Endpoint endpoint = shard.FindMember(shard.primary)->GetClientEndpoint();
+    int answer_count = 0;
+    const auto read_key = [&](int index) -> Task<> {
+      const std::string key = MakeKey(std::to_string(index));
+      const std::string expected_reply = fmt::format("{:?}", MakeValue(index).substr(0, 4));
+      while (true) {
+        answer_count += co_await SendCommand(client_machine(), endpoint,
+                                             {"GETRANGE", key, "0", "3"}) == expected_reply;
+      }
+    };
+    TaskScope scope(client_machine());
+    for (int index = 0; index < kKeyCount; ++index) scope.Spawn(read_key(index));
+    RunFor(10s);
+    answer_count = 0;
+    RunFor(5s);
+    return answer_count / 5.0;
+  }
+
   // Reads the keys in turn, open-loop, and checks the values. Returns the sorted latencies.
   std::vector<Duration> ReadKeys(int reads_per_second, Duration duration) {
     const Endpoint endpoint = GetShard(source_shard())
@@ -105,6 +137,23 @@ TEST(PeerReadScenario, ThreeThrottledDisksServeTwiceTheCapOfOne) {
   EXPECT_LT(latencies[latencies.size() * 99 / 100], 10ms);
   // The primary's own disk stays in use, just below its cap.
   EXPECT_NEAR(scenario.primary().disk().counters().read_count - read_count, 1750, 200);
+}
+
+// Bug 514. A copy that had once been slow or busy got no reads for a long time.
+TEST(PeerReadScenario, OverloadUsesAllThreeDisks) {
+  PeerReadFixture scenario("cold reads at the cap of all disks");
+  scenario.ThrottleReads(600);
+  EXPECT_GT(scenario.MeasureClosedLoopRate(), 3 * 600 * 0.97);
+  EXPECT_TRUE(scenario.IsOverloaded(scenario.primary()));
+}
+
+// Bug 514. With that flag, the replicas' nodes could not relieve a node with several primaries.
+TEST(PeerReadScenario, NodeThatOnlyReadsForOthersIsNotOverloaded) {
+  PeerReadFixture scenario("cold reads at the cap of the replicas' disks");
+  scenario.ThrottleReads(600);
+  scenario.primary().disk().options().reads_per_second = 100;
+  EXPECT_GT(scenario.MeasureClosedLoopRate(), (2 * 600 + 100) * 0.97);
+  EXPECT_FALSE(scenario.IsOverloaded(scenario.FindReplicaNode()));
 }
 
 TEST(PeerReadScenario, SilentCopyDelaysReadsOnlyUntilTheirTimeout) {

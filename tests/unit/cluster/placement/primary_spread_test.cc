@@ -212,6 +212,21 @@ TEST_F(PrimarySpreadTest, SuccessorsOfOneNodeAreChosenTogether) {
   EXPECT_EQ(FindPreferredSuccessor(view_, {1}), "");
 }
 
+// Bug 514.
+TEST_F(PrimarySpreadTest, OnlyNodeThatIsNotOverloadedDoesNotGetEveryPrimary) {
+  CreateShards({"abc", "abd", "abd", "bcd", "cbd", "dbc"});
+  GetNode("c").is_overloaded = GetNode("d").is_overloaded = true;
+  EXPECT_EQ(FindPreferredSuccessor(view_, {0}), "b");
+  EXPECT_EQ(FindPreferredSuccessor(view_, {1}), "b");
+  EXPECT_EQ(FindPreferredSuccessor(view_, {2}), "d");
+}
+
+TEST_F(PrimarySpreadTest, NodeThatIsOverloadedWithoutAPrimarySucceedsLast) {
+  CreateShards({"abc", "bac", "bac", "bac"});
+  GetNode("c").is_overloaded = true;
+  EXPECT_EQ(FindPreferredSuccessor(view_, {0}), "b");
+}
+
 // Heartbeats wait meanwhile.
 TEST_F(PrimarySpreadTest, SuccessorsOfAThousandPrimariesTakeLittleCpuTime) {
   std::vector<std::string> layout;
