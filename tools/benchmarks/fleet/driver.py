@@ -31,8 +31,9 @@ _IDLE_PROBE_SECONDS = 5
 _RAMP_SECONDS = 10
 _HEALTH_TIMEOUT_SECONDS = 600
 _BISECTION_STEP_COUNT = 4
-# The miss rate is level when it falls by less than this fraction from one window to the next.
 _WARM_UP_WINDOW_SECONDS = 20
+# The miss rate is level when two consecutive windows lower its minimum by less than this fraction.
+# One window is not enough: a compaction or a handover raises the rate for that long.
 _LEVEL_MISS_RATE_DECREASE = 0.03
 _MAX_WARM_UP_SECONDS = 400
 _SCAN_FLAGS = ("--duration=0", "--threads=2")
@@ -218,10 +219,11 @@ class Driver:
             self._pause_balancer(resources)
             resources.enter_context(self._run_load(0))
             deadline = time.monotonic() + max_seconds
-            miss_rates = [float("inf")]
+            miss_rates = [float("inf")] * 2
             while True:
                 miss_rates.append(self._measure_miss_rate(monitor, deadline))
-                is_level = miss_rates[-1] >= (1 - _LEVEL_MISS_RATE_DECREASE) * miss_rates[-2]
+                level_rate = (1 - _LEVEL_MISS_RATE_DECREASE) * min(miss_rates[:-2])
+                is_level = min(miss_rates[-2:]) >= level_rate
                 if self._barrier.broadcast_value(is_level or time.monotonic() >= deadline):
                     break
             reports = self._stop_load()
