@@ -8,6 +8,9 @@
 
 namespace pinkv {
 
+// A narrower segment counts as a whole file. Imports of single slots would otherwise accumulate.
+inline constexpr double kMinPartSlotShare = 1.0 / 16;
+
 struct CompactionCandidate : SegmentUsage {
   bool is_leased = false;  // Rewriting it frees no disk space until the lease ends.
   uint64_t section_count = 0;

@@ -89,9 +89,9 @@ TEST(CompactionPolicyTest, CountsThePartsOfASegmentAsThatSegment) {
   EXPECT_NE(SelectInputs(std::vector(4 * 40, MakePart(25, 0.25))), Indexes{});
 }
 
-TEST(CompactionPolicyTest, MergesPartsThatAreTinyOrTooMany) {
-  EXPECT_NE(SelectInputs(std::vector(33, MakePart(10, 0.001))), Indexes{});
-  EXPECT_NE(SelectInputs(std::vector(16 * 40, MakePart(15, 0.001))), Indexes{});
+TEST(CompactionPolicyTest, MergesPartsThatAreTinyOrNarrowOrTooMany) {
+  EXPECT_NE(SelectInputs(std::vector(40, MakePart(10, 0.1))), Indexes{});
+  EXPECT_NE(SelectInputs(std::vector(40, MakePart(100, 0.05))), Indexes{});
   EXPECT_EQ(SelectInputs(std::vector(32 * 1024, MakePart(100, 0.1))), Indexes{});
   EXPECT_NE(SelectInputs(std::vector(32 * 1024 + 1, MakePart(100, 0.1))), Indexes{});
 }

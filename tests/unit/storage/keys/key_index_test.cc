@@ -465,6 +465,29 @@ TEST_F(KeyIndexTest, DamagedIndexFailsImportAndRestart) {
   EXPECT_EQ(GetErrorCode(Restart()), ErrorCode::kCorruption);
 }
 
+TEST_F(KeyIndexTest, SeedingCopyLoadsALaterGroupInLargerRanges) {
+  slot_count = 64;
+  verifies_checkpoints = false;
+  const SlotSet group(SlotId{0}, SlotId{7});
+  // Their indexes take 48 MiB, and a range has at least 1 MiB.
+  for (uint64_t number = 1; number <= 2 * kMiB; ++number) {
+    Put(number, 1, {.expiry = 1'000'000});
+    if (number % (64 * kKiB) != 0) continue;
+    TakeCheckpoint();
+    applied.keys.clear();
+  }
+  const KeyIndexSnapshot files = ExportSlots(group);
+  context->flush_buffer_bytes = 0;  // No index stays in memory after its verification.
+  const auto count_reads = [&](bool is_seeding) {
+    context->is_seeding = is_seeding;
+    const uint64_t earlier_count = disk.counters().read_count;
+    Unwrap(RunTask(index->PrepareImport({1}, files)));
+    index->DiscardImport({1});
+    return disk.counters().read_count - earlier_count;
+  };
+  EXPECT_LT(count_reads(true), count_reads(false) / 10 * 9);
+}
+
 TEST_F(KeyIndexTest, SectionWithoutAnIndexFailsTheRestart) {
   TakeCheckpoint();
   const auto writer = Unwrap(RunTask(
