@@ -25,6 +25,7 @@ struct MoveOptions {
   uint64_t hot_factor = 1;
   uint64_t slot_percent = 100;
   uint64_t link_megabits = 500;
+  uint64_t burst_percent = 0;
   uint64_t disk_bytes_per_second = 150 * kMiB;
   uint64_t iops = 3000;
   uint64_t segment_bytes = 16 * kMiB;
@@ -102,6 +103,42 @@ void ThrottleCluster(SimulatedCluster& cluster, const MoveOptions& options) {
   }
 }
 
+// Each node, independently, delays its packets in both directions, as a busy hypervisor does.
+class LatencyBursts {
+ public:
+  LatencyBursts(SimulatedCluster& cluster, const MoveOptions& options)
+      : cluster_(cluster), percent_(options.burst_percent), random_(options.seed) {
+    if (percent_ > 0) UpdateDelays();
+  }
+
+ private:
+  static constexpr Duration kDelay = 8ms;
+  static constexpr Duration kStep = 20ms;
+  static constexpr uint64_t kMeanBurstStepCount = 10;
+
+  void UpdateDelays() {
+    for (const SimulatedNode& node : cluster_.nodes()) {
+      Duration& delay = delays_[node.name()];
+      const uint64_t change_weight = delay > 0s ? 100 - percent_ : percent_;
+      if (random_.DrawBelow(kMeanBurstStepCount * (100 - percent_)) < change_weight) {
+        delay = kDelay - delay;
+      }
+    }
+    for (const auto& [from, from_delay] : delays_) {
+      for (const auto& [to, to_delay] : delays_) {
+        if (from != to)
+          cluster_.simulation().network().SetLinkDelay(from, to, from_delay + to_delay);
+      }
+    }
+    cluster_.simulation().clock().ScheduleAfter(kStep, [this] { UpdateDelays(); });
+  }
+
+  SimulatedCluster& cluster_;
+  uint64_t percent_;
+  SeededRandom random_;
+  std::map<std::string, Duration> delays_;
+};
+
 // Prints MB/s for each node: sent, read and written; and its disk, incoming and outgoing limits.
 class TracePrinter {
  public:
@@ -154,11 +191,12 @@ void StartMove(SimulatedCluster& cluster, std::string_view scenario, const MoveO
   const std::string node = std::ranges::find_if(shard.members, [&](const Member& member) {
                              return (member.copy == shard.primary) == (scenario == "replacement");
                            })->node;
-  if (scenario == "repair") {
+  if (scenario == "repair" || scenario == "loss") {
     cluster.GetNode(node).set_restarts(false);
     cluster.GetNode(node).Crash();
     cluster.simulation().RunFor(3s);
   }
+  if (scenario == "loss") return static_cast<void>(cluster.RunAdminCommand({"drain-node", node}));
   cluster.RunAdminCommand({"replace-node", node, std::string(kSpareName)});
 }
 
@@ -172,6 +210,7 @@ MoveResult MeasureMove(std::string_view scenario, const MoveOptions& options) {
   writer.Preload();
   cluster.simulation().RunFor(5s);
   ThrottleCluster(cluster, options);
+  const LatencyBursts bursts(cluster, options);
   writer.Start(options.shard_count * options.writes_per_second, SlotSet::All());
   writer.Start((options.hot_factor - 1) * options.writes_per_second,
                GetFirstShardSlots(options, 100));
@@ -236,7 +275,7 @@ int main(int argc, char** argv) {
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   app.add_option("scenarios", options.scenarios, "Each runs on a new cluster")
       ->required()
-      ->check(CLI::IsMember({"migration", "sync", "replacement", "repair"}));
+      ->check(CLI::IsMember({"migration", "sync", "replacement", "repair", "loss"}));
   app.add_option("--seed", options.seed, "Seed of the simulation");
   app.add_option("--nodes", options.node_count, "Without the spare")->check(CLI::Range(3, 100));
   app.add_option("--shards", options.shard_count, "Of three copies")->check(CLI::Range(2, 100));
@@ -249,6 +288,8 @@ int main(int argc, char** argv) {
   app.add_option("--slot-percent", options.slot_percent, "The part of the shard that migrates")
       ->check(CLI::Range(1, 100));
   app.add_option("--link-megabits", options.link_megabits, "What a node can send per second");
+  app.add_option("--burst-percent", options.burst_percent, "Time with 8 ms more latency, per node")
+      ->check(CLI::Range(0, 90));
   app.add_option("--disk-limit", options.disk_bytes_per_second, "Bytes/s, read and written each")
       ->transform(size);
   app.add_option("--iops", options.iops, "Reads/s, and writes/s, of a node");

@@ -1,8 +1,11 @@
 #include "runtime/pacing/link_controller.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <utility>
+
+#include "runtime/pacing/repair_floor.h"
 
 namespace pinkv {
 namespace {
@@ -27,6 +30,7 @@ constexpr double kMinSustainedUtilization = 0.8;
 constexpr double kUtilizationSeconds = 0.1;
 // Fractions of the rate per second.
 constexpr double kMinGrowth = 0.05;
+constexpr double kMinRepairGrowth = 0.15;
 constexpr double kMaxGrowth = 3.5;
 constexpr GrowthGains kGains{.below_congested_rate = 8, .above_congested_rate = 4};
 // Few samples show a queue late, so a longer window does not permit a larger step.
@@ -34,15 +38,26 @@ constexpr double kMaxGrowthSeconds = 0.05;
 constexpr double kUnusedRateDecayPerSecond = 0.2;
 
 constexpr double kDecreaseRatio = 0.9;
-constexpr double kMinDecreaseRatio = 0.5;
-constexpr double kDrainSeconds = 0.2;
+constexpr double kMinUncertainRateRatio = 0.95;  // Of the previous congested rate.
 // A delay that rises faster than this many seconds per second is a stall, not a queue.
 constexpr double kMaxDelaySlope = 0.3;
+
+// The receive windows keep the queue of a saturated link of 500 Mbit/s below 14 ms.
+constexpr double kRepairTargetDelay = 0.004;
+// A repair pauses between its slot groups, and for the stalls of both disks. Its rate therefore
+// grows without sustained use, but only by this many bytes per second in each second.
+constexpr double kMaxUnusedRepairGrowth = 20'000'000;
+constexpr Duration kRepairIdleTimeout = 10s;
 
 }  // namespace
 
 std::optional<double> LinkController::GetRate(MonotonicTime now) const {
-  return window_.IsIdle(now) ? std::nullopt : std::optional(rate_);
+  if (window_.IsIdle(now)) return std::nullopt;
+  return detector_.is_probing() ? min_rate_ : rate_;
+}
+
+void LinkController::RecordRepairActivity(MonotonicTime now) {
+  repair_end_time_ = now + kRepairIdleTimeout;
 }
 
 void LinkController::RecordQueueDelay(MonotonicTime now, Duration delay) {
@@ -56,29 +71,53 @@ void LinkController::RecordQueueDelay(MonotonicTime now, Duration delay) {
   const auto octile = window_delays_.begin() + std::ssize(window_delays_) / 8;
   std::ranges::nth_element(window_delays_, octile);
   window_.Finish(now);
-  FinishWindow(ToFractionalSeconds(duration), ToFractionalSeconds(*octile),
-               ToFractionalSeconds(latest_delay));
+  FinishWindow(ToFractionalSeconds(duration),
+               {.minimum = ToFractionalSeconds(std::ranges::min(window_delays_)),
+                .octile = ToFractionalSeconds(*octile),
+                .latest = ToFractionalSeconds(latest_delay)},
+               /*has_repair=*/now < repair_end_time_);
   window_delays_.clear();
 }
 
-void LinkController::FinishWindow(double seconds, double delay, double latest_delay) {
+void LinkController::FinishWindow(double seconds, WindowDelays delays, bool has_repair) {
+  const bool is_urgent = has_repair && rate_ <= RepairFloor::kMaxRate;
+  const double delay = is_urgent ? delays.minimum : delays.octile;
   const double previous_delay = std::exchange(previous_delay_, delay);
-  utilization_ += std::min(1.0, seconds / kUtilizationSeconds) *
-                  (std::min(1.0, window_.throughput() / rate_) - utilization_);
   const bool shows_earlier_rate = std::exchange(lag_seconds_, lag_seconds_ - seconds) > 0;
-  const bool is_active = window_.IsActive(min_rate_);
+  const bool was_probing = detector_.is_probing();
+  const double min_rate = has_repair ? RepairFloor::kMinRate : min_rate_;
+  const bool is_active = was_probing || window_.IsActive(min_rate);
   UpdateBaseline(seconds, delay, is_active);
 
-  const double target_delay = kTargetDelay + kBaselineFactor * baseline_delay_;
-  if (delay <= target_delay && utilization_ >= kMinSustainedUtilization) {
-    IncreaseRate(seconds, std::clamp((latest_delay - delay) / kTargetDelay, 0.0, 1.0));
+  const bool exceeds_target =
+      delay > (is_urgent ? kRepairTargetDelay : kTargetDelay) + kBaselineFactor * baseline_delay_;
+  const std::optional<CongestionDetector::Congestion> congestion =
+      detector_.RecordWindow({.seconds = seconds,
+                              .delay = delay,
+                              .delay_rise = delay - previous_delay,
+                              .throughput = window_.GetRecentThroughput(),
+                              .exceeds_target = exceeds_target,
+                              .reflects_rate = is_active && !shows_earlier_rate});
+  if (congestion) {
+    return DecreaseRate(*congestion, has_repair && !is_urgent ? RepairFloor::kMaxRate : min_rate);
+  }
+  if (was_probing) return;
+
+  utilization_ += std::min(1.0, seconds / kUtilizationSeconds) *
+                  (std::min(1.0, window_.throughput() / rate_) - utilization_);
+  const double step_seconds = std::min(seconds, kMaxGrowthSeconds);
+  const double growth =
+      rate_ * ((is_urgent ? kMinRepairGrowth : kMinGrowth) + ComputeGrowth(delays.latest - delay));
+  if (!exceeds_target && utilization_ >= kMinSustainedUtilization) {
+    rate_ += growth * step_seconds;
+  } else if (!exceeds_target && is_urgent) {
+    rate_ = std::min(rate_ + std::min(growth, kMaxUnusedRepairGrowth) * step_seconds,
+                     RepairFloor::kMaxRate);
   } else if (!is_active) {
     // The foreground may take more of the link by the time of the next transfer.
-    const double ratio = 1 - kUnusedRateDecayPerSecond * std::min(seconds, kMaxGrowthSeconds);
-    rate_ = std::max(rate_ * ratio, std::min(rate_, 2 * min_rate_));
-  } else if (previous_delay > target_delay && delay >= previous_delay && !shows_earlier_rate) {
-    // One stall can fill a window, and a queue that drains needs no decrease.
-    DecreaseRate(previous_delay, (delay - previous_delay) / seconds, window_.GetRecentThroughput());
+    const double idle_rate = has_repair ? RepairFloor::kMaxRate : 2 * min_rate_;
+    rate_ = std::max(rate_ * (1 - kUnusedRateDecayPerSecond * step_seconds),
+                     std::min(rate_, idle_rate));
   }
 }
 
@@ -91,19 +130,24 @@ void LinkController::UpdateBaseline(double seconds, double delay, bool is_active
 }
 
 // Above the congested rate the capacity is unknown, so the growth falls as a queue begins.
-void LinkController::IncreaseRate(double seconds, double relative_delay_rise) {
-  const double growth =
-      kMinGrowth + std::min(kGains.ComputeGrowth(rate_, congested_rate_), kMaxGrowth) *
-                       (rate_ > congested_rate_ ? 1 - relative_delay_rise : 1);
-  rate_ *= 1 + growth * std::min(seconds, kMaxGrowthSeconds);
+double LinkController::ComputeGrowth(double delay_rise) const {
+  const double damping =
+      rate_ > congested_rate_ ? 1 - std::clamp(delay_rise / kTargetDelay, 0.0, 1.0) : 1;
+  return damping * std::min(kGains.ComputeGrowth(rate_, congested_rate_), kMaxGrowth);
 }
 
 // A queue grows by the fraction of the link's capacity by which the rate exceeds it.
-void LinkController::DecreaseRate(double delay, double delay_slope, double throughput) {
-  const double used_rate = std::clamp(throughput, kMinRateUtilization * rate_, rate_);
-  congested_rate_ = used_rate / (1 + std::min(delay_slope, kMaxDelaySlope));
-  const double ratio = std::max(kDecreaseRatio - delay / kDrainSeconds, kMinDecreaseRatio);
-  rate_ = std::max(ratio * congested_rate_, min_rate_);
+void LinkController::DecreaseRate(const CongestionDetector::Congestion& congestion,
+                                  double min_rate) {
+  const CongestionDetector::Window& window = congestion.window;
+  const double used_rate = std::clamp(window.throughput, kMinRateUtilization * rate_, rate_);
+  const double capacity =
+      used_rate / (1 + std::min(window.delay_rise / window.seconds, kMaxDelaySlope));
+  // After an uncertain one the rate grows back quickly, which measures the capacity again.
+  congested_rate_ = !congestion.is_uncertain ? capacity
+                                             : std::max(std::midpoint(congested_rate_, capacity),
+                                                        kMinUncertainRateRatio * congested_rate_);
+  rate_ = std::max(kDecreaseRatio * capacity, min_rate);
   lag_seconds_ = previous_delay_ + ToFractionalSeconds(kWindowDuration);
 }
 

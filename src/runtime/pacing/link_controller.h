@@ -2,13 +2,15 @@
 //
 // The signal is the lowest octile of the log streams' queue delays in about 20 ms. A link near its
 // capacity delays nearly all messages, whereas a busy event loop or one slow peer delays only some.
-// The rate doubles every 200 ms far from the last congested rate, and grows slowly near it. See
+// The rate doubles every 200 ms far from the last congested rate, and grows slowly near it. It
+// falls only for a delay that a CongestionDetector attributes to it. See
 // journal/link-controller.md.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "runtime/pacing/congestion_detector.h"
 #include "runtime/pacing/controller_window.h"
 
 namespace pinkv {
@@ -20,23 +22,35 @@ class LinkController {
   explicit LinkController(double min_rate) : min_rate_(min_rate), rate_(2 * min_rate) {}
 
   void RecordBackgroundBytes(double byte_count) { window_.RecordBackgroundBytes(byte_count); }
+  // Up to RepairFloor::kMaxRate, the rate of a running repair yields only to a saturated link.
+  void RecordRepairActivity(MonotonicTime now);
   // Of one message that clients wait for.
   void RecordQueueDelay(MonotonicTime now, Duration delay);
   // nullopt while there are no such messages to protect.
   std::optional<double> GetRate(MonotonicTime now) const;
 
  private:
-  // Delays are in seconds, here and below.
-  void FinishWindow(double seconds, double delay, double latest_delay);
+  // Of one window. Delays are in seconds, here and below.
+  struct WindowDelays {
+    double minimum;
+    double octile;
+    double latest;
+  };
+
+  void FinishWindow(double seconds, WindowDelays delays, bool has_repair);
   void UpdateBaseline(double seconds, double delay, bool is_active);
-  void IncreaseRate(double seconds, double relative_delay_rise);
-  void DecreaseRate(double delay, double delay_slope, double throughput);
+  // A fraction of the rate per second, beyond the minimum.
+  double ComputeGrowth(double delay_rise) const;
+  void DecreaseRate(const CongestionDetector::Congestion& congestion, double min_rate);
 
   double min_rate_;
   double rate_;
   double congested_rate_ = 0;
   double utilization_ = 0;  // A moving average of the fraction of the rate that is used.
 
+  MonotonicTime repair_end_time_;
+
+  CongestionDetector detector_;
   ControllerWindow window_;
   std::vector<Duration> window_delays_;
   double previous_delay_ = 0;  // Of the last finished window.

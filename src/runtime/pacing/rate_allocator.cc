@@ -167,7 +167,6 @@ void RateAllocator::RecordRoundTrip(Duration round_trip) {
 
 void RateAllocator::RecordQueueDelay(LinkDirection direction, Duration delay) {
   link_controllers_.at(GetIndex(direction)).RecordQueueDelay(served_until_, delay);
-  repair_share_.RecordQueueDelay(served_until_, delay, GetIndex(direction));
 }
 
 void RateAllocator::RecordRequiredWork(uint64_t byte_count) {
@@ -275,8 +274,8 @@ void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
   for (const LinkDirection direction : kDirections) {
     const size_t index = FindTransferQueue(WorkClass::kRepair, direction);
     if (GetBacklog(index) <= 0) continue;
-    const double share = repair_share_.ComputeRate(
-        served_until_, GetIndex(direction), direction_count, GetLinkRate(direction), quota_rate);
+    const double share = repair_share_.ComputeRate(served_until_, direction_count,
+                                                   GetLinkRate(direction), quota_rate);
     rates[index] += std::clamp(share - rates[index], 0.0, unused_ceiling / direction_count);
     // The disk's controller may have taken the repair's queue for its baseline.
     if (is_probing || repair_share_.IsDiskSaturated(served_until_)) {
@@ -327,7 +326,8 @@ void RateAllocator::ServeUntil(MonotonicTime now) {
         disk_controller_.RecordTransfer(now);
         link_controllers_.at(GetIndex(*direction)).RecordBackgroundBytes(byte_count);
         if (kQueues[index].work_class == WorkClass::kRepair) {
-          repair_share_.RecordBytes(now, byte_count, GetIndex(*direction));
+          repair_share_.RecordBytes(now, byte_count);
+          link_controllers_.at(GetIndex(*direction)).RecordRepairActivity(now);
         }
       }
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "runtime/pacing/repair_floor.h"
 #include "simulation/environment/seeded_random.h"
 
 namespace pinkv {
@@ -25,6 +26,7 @@ class LinkControllerTest : public testing::Test {
     const auto step_count = static_cast<double>(duration / 1ms);
     Measurement result;
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
+      if (is_repair) controller.RecordRepairActivity(now);
       const double rate = std::min(controller.GetRate(now).value_or(0), demand);
       const double sent_bytes = std::min(rate * kStepSeconds, kBufferBytes - queued_bytes);
       token_bytes = std::min(token_bytes + capacity * kStepSeconds, capacity * kBurstSeconds);
@@ -44,8 +46,10 @@ class LinkControllerTest : public testing::Test {
   void PassMessage(Duration queue_delay) {
     if (random.DrawBelow(1000) < stalls_per_second) stall_end = now + stall_duration;
     const Duration loop_delay = random.DrawBelow(100) < busy_percent ? 5ms : 0ms;
+    const bool is_in_burst = (now - MonotonicTime{}) % burst_period < burst_duration;
     if ((now - MonotonicTime{}) % message_interval == 0s) {
-      messages.push_back({now, now + queue_delay + 2ms, loop_delay + machine_delay});
+      messages.push_back(
+          {now, now + queue_delay + (is_in_burst ? 10ms : 2ms), loop_delay + machine_delay});
     }
     for (; !messages.empty() && now >= std::max(messages.front().arrival_time, stall_end);
          messages.pop_front()) {
@@ -76,6 +80,10 @@ class LinkControllerTest : public testing::Test {
   MonotonicTime stall_end;
   uint64_t busy_percent = 0;
   Duration machine_delay{};
+  // Every message takes 8 ms longer for `burst_duration` of each `burst_period`.
+  Duration burst_duration{};
+  Duration burst_period = 1s;
+  bool is_repair = false;
 };
 
 TEST_F(LinkControllerTest, FillsLinkWithoutStandingQueue) {
@@ -125,6 +133,55 @@ TEST_F(LinkControllerTest, UnrelatedStallsDoNotRatchetRateDown) {
   stalls_per_second = 10;
   stall_duration = 20ms;
   EXPECT_GT(RunLink(120s).utilization, 0.8);
+}
+
+TEST_F(LinkControllerTest, UnrelatedLatencyBurstsDoNotRatchetRateDown) {
+  for (const bool has_repair : {false, true}) {
+    for (const auto& [duration, period] :
+         {std::pair<Duration, Duration>{400ms, 1s}, {400ms, 2s}, {150ms, 400ms}, {70ms, 200ms}}) {
+      controller = LinkController(6 * kMiB);
+      is_repair = has_repair;
+      burst_duration = duration;
+      burst_period = period;
+      RunLink(5s);
+      EXPECT_GT(RunLink(60s).utilization, 0.8) << has_repair << " " << duration / 1ms;
+    }
+  }
+}
+
+TEST_F(LinkControllerTest, BurstsBeforeATransferDoNotSlowItsStart) {
+  burst_duration = 400ms;
+  demand = 0;
+  RunLink(10s);
+  demand = 1e12;
+  RunLink(2s);
+  EXPECT_GT(RunLink(5s).utilization, 0.8);
+}
+
+TEST_F(LinkControllerTest, RepairYieldsToASaturatedLinkDespiteBursts) {
+  is_repair = true;
+  burst_duration = 400ms;
+  RunLink(20s);
+  capacity = 20e6;
+  RunLink(2s);
+  EXPECT_LT(controller.GetRate(now).value(), 1.25 * capacity);
+  const Measurement during_bursts = RunLink(60s);
+  EXPECT_GT(during_bursts.utilization, 0.75);
+  EXPECT_LT(during_bursts.mean_queue_seconds, 0.015);
+  burst_duration = 0s;
+  RunLink(15s);
+  EXPECT_LT(RunLink(20s).mean_queue_seconds, 0.002);
+}
+
+TEST_F(LinkControllerTest, RepairThatPausesKeepsItsRate) {
+  is_repair = true;
+  for (int step = 0; step < 50; ++step) {
+    demand = 1e12;
+    RunLink(40ms);
+    demand = 0;
+    RunLink(60ms);
+  }
+  EXPECT_DOUBLE_EQ(controller.GetRate(now).value(), RepairFloor::kMaxRate);
 }
 
 TEST_F(LinkControllerTest, BusyLoopDoesNotLowerTheRate) {
