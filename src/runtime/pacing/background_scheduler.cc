@@ -73,7 +73,7 @@ Task<> BackgroundScheduler::AcquireForRelay(Runtime& runtime, uint64_t byte_coun
   const auto try_start_step = [&] {
     return LockAllocator(runtime)->TryStartRelayStep(runtime.Now(), byte_count);
   };
-  co_await runtime.Yield();
+  // It does not yield, because a relay has one step at a time, and would get one per turn.
   while (const auto delay = try_start_step()) co_await runtime.Sleep(*delay);
 }
 

@@ -33,8 +33,10 @@ constexpr double kTransferDiskFraction = 0.5;
 // A waiter notices a higher rate after at most this long.
 constexpr Duration kMaxSleepDuration = 10ms;
 constexpr Duration kMaxRelaySleepDuration = 1s;
-// A relay that wakes late may make up for this much time.
-constexpr Duration kMaxRelayCredit = 2ms;
+// A relay may make up for this much of the time in which it had nothing to send, and for this much
+// of the time by which a busy event loop has woken it late.
+constexpr Duration kMaxIdleRelayCredit = 2ms;
+constexpr Duration kMaxLateRelayCredit = 10ms;
 // A repair counts as running for this long after a step.
 constexpr Duration kRepairIdleTimeout = 500ms;
 // The time constant of the moving average of required work.
@@ -85,9 +87,12 @@ void RateAllocator::SetTransferRates(uint64_t max_bytes_per_second, uint64_t min
 
 std::optional<Duration> RateAllocator::TryStartRelayStep(MonotonicTime now, uint64_t byte_count) {
   const MonotonicTime start = std::max(relays_busy_until_, transfers_paused_until_);
-  if (now < start) return std::min(start - now, kMaxRelaySleepDuration);
+  const bool was_waiting = std::exchange(is_relay_waiting_, now < start);
+  if (is_relay_waiting_) return std::min(start - now, kMaxRelaySleepDuration);
+  const bool was_idle = !was_waiting && now - relay_step_time_ > kMaxIdleRelayCredit;
+  relay_step_time_ = now;
   relays_busy_until_ =
-      std::max(start, now - kMaxRelayCredit) +
+      std::max(start, now - (was_idle ? kMaxIdleRelayCredit : kMaxLateRelayCredit)) +
       ComputeDuration(byte_count, std::min(ComputeUnsharedRate(), max_transfer_rate_));
   link_controllers_.at(GetIndex(LinkDirection::kOutgoing))
       .RecordBackgroundBytes(static_cast<double>(byte_count));

@@ -86,6 +86,8 @@ class RateAllocator {
   std::array<MonotonicTime, 2> repair_active_until_{};  // By LinkDirection.
   MonotonicTime transfers_paused_until_;
   MonotonicTime relays_busy_until_;
+  MonotonicTime relay_step_time_;
+  bool is_relay_waiting_ = false;
   double required_rate_ = 0;
   Duration mean_round_trip_{};
   // Both are cumulative.

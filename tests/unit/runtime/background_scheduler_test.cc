@@ -6,6 +6,7 @@
 #include <map>
 
 #include "runtime/pacing/bandwidth_quota.h"
+#include "runtime/pacing/rate_allocator.h"
 #include "runtime/pacing/repair_floor.h"
 #include "simulation/environment/simulation.h"
 
@@ -115,6 +116,37 @@ TEST_F(BackgroundSchedulerTest, RelayGetsTheTransferRateAgain) {
   const double download_rate = Measure(0s, 10s).total_mib_per_second;
   EXPECT_NEAR(relayed_mib / 10, download_rate, download_rate / 10);
   EXPECT_GE(download_rate, 0.8 * (150 - kCommitMibPerSecond));
+}
+
+// The result is in bytes per second. The relay's event loop has one turn per `turn_duration`.
+double MeasureRelayRate(Duration turn_duration) {
+  constexpr uint64_t kFrameBytes = 64 * kKiB;
+  RateAllocator allocator;
+  allocator.SetTransferRates(50'000'000, 0);
+  uint64_t byte_count = 0;
+  for (MonotonicTime now{1h}; now < MonotonicTime{1h + 10s}; now += turn_duration) {
+    allocator.ServeUntil(now);
+    while (!allocator.TryStartRelayStep(now, kFrameBytes)) byte_count += kFrameBytes;
+  }
+  return static_cast<double>(byte_count) / 10;
+}
+
+TEST(RateAllocatorTest, RelayThatWakesLateKeepsItsRate) {
+  for (const Duration turn_duration : {1ms, 4ms, 8ms}) {
+    EXPECT_NEAR(MeasureRelayRate(turn_duration), 50e6, 1e6) << turn_duration / 1ms;
+  }
+}
+
+TEST(RateAllocatorTest, IdleRelaySavesUpOnlyAShortBurst) {
+  RateAllocator allocator;
+  allocator.SetTransferRates(50'000'000, 0);
+  for (const MonotonicTime now : {MonotonicTime{1h}, MonotonicTime{1h + 1s}}) {
+    allocator.ServeUntil(now);
+    EXPECT_EQ(allocator.TryStartRelayStep(now, 90'000), std::nullopt);
+    EXPECT_EQ(allocator.TryStartRelayStep(now, 90'000), std::nullopt);
+    EXPECT_NE(allocator.TryStartRelayStep(now, 90'000), std::nullopt);
+    EXPECT_EQ(allocator.TryStartRelayStep(now + 2ms, 1), std::nullopt);
+  }
 }
 
 TEST_F(BackgroundSchedulerTest, AcceleratesOnFastDisk) {
