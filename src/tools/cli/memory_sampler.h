@@ -8,8 +8,9 @@
 namespace pinkv {
 
 struct MemorySamplerLimits {
-  // Above it the allocator is made to return free pages, without which a smaller cache would not
-  // lower the resident size. Near it that happens less often.
+  // Above it, by more than GetUntrimmedExcessBytes, the allocator is made to return free pages,
+  // without which a smaller cache would not lower the resident size. Near it that happens only if
+  // much of the heap stays free. Below it the heap is moved to huge pages.
   uint64_t trim_threshold_bytes = 0;
   uint64_t reserve_bytes = 0;  // Of the huge-page reserve, which the sampler refills.
   // While client buffers take much of the threshold, any growth of the resident size causes a trim.
