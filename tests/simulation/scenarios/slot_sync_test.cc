@@ -218,6 +218,40 @@ TEST(SlotSyncScenario, GroupsOutgrowTheCapWhileTheShardWritesLittle) {
   scenario.HealAndCheckConvergence();
 }
 
+TEST(SlotSyncScenario, ReceiverDoesNotRewriteThePartsOfItsGroups) {
+  ClusterOptions options = MakeOptions();
+  options.node.checkpoint_interval = 1min;
+  options.node.segment_size_bytes = 512 * kKiB;
+  GroupSync scenario("parts", options);
+  scenario.RunFor(2min);
+  scenario.ReplaceReplica();
+  scenario.WaitForProbe("sync.installed");
+  scenario.RunFor(10s);
+  const auto count_files = [&](SimulatedNode& node) {
+    return scenario.GetStore(node).leases().current_checkpoint().files.size();
+  };
+  EXPECT_GT(count_files(scenario.receiver), 4 * count_files(*scenario.remaining));
+  // Index copies, trailers and the log take half as much as the values.
+  EXPECT_LT(scenario.receiver.disk().counters().written_bytes, kDataBytes / 4 * 7);
+  scenario.HealAndCheckConvergence();
+}
+
+TEST(SlotSyncScenario, PlannedMoveTakesFewerGroupsThanARepair) {
+  for (const bool is_repair : {false, true}) {
+    ClusterOptions options = MakeOptions();
+    options.node.sync_group_bytes = 0;
+    options.node.segment_size_bytes = 64 * kKiB;
+    GroupSync scenario(fmt::format("default groups, repair {}", is_repair), options);
+    for (uint64_t index = kKeyCount; index < 2 * kKeyCount; ++index) scenario.WriteValue(index);
+    scenario.RunFor(3s);
+    is_repair ? scenario.RepairReplica() : scenario.ReplaceReplica();
+    scenario.WaitForProbe("sync.installed");
+    // 64 segments are a quarter of the data.
+    EXPECT_EQ(scenario.GetProbeCount("sync.group_installed"), is_repair ? 4 : 2);
+    scenario.HealAndCheckConvergence();
+  }
+}
+
 TEST(SlotSyncScenario, RevocationsHalveAGroupThatDoesNotFitTheCap) {
   ClusterOptions options = MakeOptions();
   options.node.sync_group_bytes = 2 * kDataBytes;
