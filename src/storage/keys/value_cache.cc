@@ -63,6 +63,8 @@ constexpr int ComputeSizeLevel(uint64_t item_size) {
 
 constexpr int kMinPriority = AccessClock::kMinLevel - ComputeSizeLevel(kMaxCostedBytes);
 constexpr int kMaxPriority = AccessClock::kMaxLevel - ComputeSizeLevel(kMinCostedBytes);
+// The change of ValueCache::max_threshold_ in each step of the cleaner.
+constexpr int64_t kThresholdStep = 2;
 
 size_t GetChunkIndex(uint32_t position) { return position / kPositionsPerChunk; }
 size_t GetOffset(uint32_t position) { return position % kPositionsPerChunk * kItemAlignment; }
@@ -193,8 +195,16 @@ int64_t ValueCache::ComputeOccupancyExcess() const {
   return 100 * static_cast<int64_t>(main_.live_bytes) - kMinOccupancyPercent * GetMainBytes();
 }
 
+int64_t ValueCache::ComputeThreshold() const {
+  const int64_t range_bytes =
+      std::max<int64_t>(GetMainBytes(), 1) * (kMaxOccupancyPercent - kMinOccupancyPercent);
+  return kMinPriority + ComputeOccupancyExcess() * (kMaxPriority - kMinPriority) / range_bytes;
+}
+
 bool ValueCache::ReachesThreshold(const ItemHeader& header) const {
   const int priority = clock_.GetLevel(header.score) - ComputeSizeLevel(header.GetNeededBytes());
+  if (max_threshold_ && priority >= *max_threshold_) return true;
+  // It is a comparison with ComputeThreshold, without the division.
   return (priority - kMinPriority) * GetMainBytes() *
              (kMaxOccupancyPercent - kMinOccupancyPercent) >=
          ComputeOccupancyExcess() * (kMaxPriority - kMinPriority);
@@ -279,7 +289,11 @@ void ValueCache::Erase(const KeyEntry& entry) {
 }
 
 void ValueCache::SetCapacity(uint64_t capacity_bytes) {
-  capacity_bytes_ = std::min(capacity_bytes, kMaxChunkCount * kHugePageBytes);
+  capacity_bytes = std::min(capacity_bytes, kMaxChunkCount * kHugePageBytes);
+  if (capacity_bytes < capacity_bytes_ && !max_threshold_) {
+    max_threshold_ = std::clamp<int64_t>(ComputeThreshold(), kMinPriority, kMaxPriority);
+  }
+  capacity_bytes_ = capacity_bytes;
   while (memory_bytes() > capacity_bytes_) DropOldestChunk(SelectVictimQueue());
 }
 
@@ -387,17 +401,28 @@ uint64_t ValueCache::CleanItems(Queue& queue) {
   const uint64_t step_bytes =
       std::min<uint64_t>(kCleaningStepBytes, chunk.used_bytes - begin_offset);
   PrefetchMemory(chunk.memory.data() + begin_offset, 0, static_cast<ptrdiff_t>(step_bytes));
+  uint64_t other_live_bytes = queue.live_bytes;
   absl::InlinedVector<LiveItem, kCleaningStepBytes / kItemAlignment> items;
   while (chunk.cleaned_bytes - begin_offset < step_bytes) {
     const Position position = index * kPositionsPerChunk + chunk.cleaned_bytes / kItemAlignment;
     const ItemHeader& header = *GetHeader(position);
-    if (header.slot != kNoSlot) items.push_back({header.digest, header.slot, position});
+    if (header.slot != kNoSlot) {
+      items.push_back({header.digest, header.slot, position});
+      other_live_bytes -= header.GetAllocatedBytes();
+    }
     chunk.cleaned_bytes += header.GetAllocatedBytes();
   }
   const uint64_t examined_bytes = chunk.cleaned_bytes - begin_offset;
   const bool is_finished = chunk.cleaned_bytes == chunk.used_bytes;
   tables_.PrefetchAll(items);
   for (const LiveItem& item : items) MoveOrEvictItem(item.position);
+  if (max_threshold_ && &queue == &main_) {
+    // It settles where a step frees half of its bytes, and ends once the occupancy demands less.
+    const uint64_t moved_bytes = main_.live_bytes - other_live_bytes;
+    const int64_t change = 2 * moved_bytes > examined_bytes ? kThresholdStep : -kThresholdStep;
+    max_threshold_ = std::max<int64_t>(*max_threshold_ + change, kMinPriority);
+    if (*max_threshold_ > ComputeThreshold()) max_threshold_.reset();
+  }
   if (is_finished) DropOldestChunk(queue);
   return examined_bytes;
 }

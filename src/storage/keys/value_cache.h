@@ -102,6 +102,8 @@ class ValueCache {
   int64_t GetMainBytes() const;
   // Positive once the threshold is above the lowest priority.
   int64_t ComputeOccupancyExcess() const;
+  // The priority that the main queue's occupancy demands.
+  int64_t ComputeThreshold() const;
   bool ReachesThreshold(const ItemHeader& header) const;
   // Returns 0 if the item is not worth storing.
   Position AllocateNewItem(const ItemHeader& header);
@@ -127,6 +129,9 @@ class ValueCache {
   // Cleaning that the main queue is due even without garbage. Otherwise items that have fallen
   // below the threshold would keep it high, and stay for good.
   uint64_t aging_bytes_ = 0;
+  // Set by a decrease of the capacity. The occupancy would then demand more than any priority, and
+  // the cleaner would evict the most frequent items with the others.
+  std::optional<int64_t> max_threshold_;
 
   AccessClock clock_;
   uint64_t clock_credit_bytes_ = 0;

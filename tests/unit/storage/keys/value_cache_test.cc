@@ -100,6 +100,18 @@ TEST_F(ValueCacheTest, KeysThatAreUsedOnceDoNotEvictHotKeys) {
   }
 }
 
+// Bug 514. A node shrinks its caches when it gets another primary or copy.
+TEST_F(ValueCacheTest, VaryingCapacityCostsFewMisses) {
+  const auto read_key = [&](int /*index*/) { return ReadKey(std::to_string(DrawZipfRank(3e5))); };
+  cache.SetCapacity(10 * kMiB);
+  const double steady_ratio = MeasureMissRatio(1'000'000, read_key);
+  const double varying_ratio = MeasureMissRatio(600'000, [&](int index) {
+    if (index % 10'000 == 0) cache.SetCapacity(index % 20'000 == 0 ? 12 * kMiB : 10 * kMiB);
+    return read_key(index);
+  });
+  EXPECT_LT(varying_ratio, steady_ratio * 1.15);
+}
+
 TEST_F(ValueCacheTest, OverwritesThatFitTakeNoMoreMemory) {
   for (int index = 0; index < 1000; ++index) WriteKey(std::to_string(index));
   const uint64_t memory_bytes = cache.memory_bytes();
