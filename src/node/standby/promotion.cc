@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/standby/archive_end.h"
+#include "streaming/archive/heartbeats.h"
 #include "streaming/archive/time_text.h"
 #include "streaming/changes/log_barrier.h"
 
@@ -15,7 +16,7 @@ using State = StandbyStatus::State;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kReportInterval = 5s;
 constexpr Duration kCatchUpTimeout = 10s;
-// A running shard without a backlog uploads its log twice in this time.
+// A running shard completes a log object or a heartbeat twice in this time.
 constexpr Duration kQuietTime = 3500ms;
 // A shard of a source that may be running counts as lost if it completes no log object in this
 // time. It covers a failover of the uploader, and a large object on a slow link.
@@ -23,19 +24,45 @@ constexpr Duration kSilenceTimeout = 30s;
 // A standby repeats a failed load within a minute.
 constexpr Duration kLoadFailureTimeout = 2min;
 
-// Those that a shard owns whose log is longer in `later`. Nullopt if there is no such shard.
-std::optional<SlotSet> FindAdvancedSlots(const Catalog& earlier, const Catalog& later) {
+struct ArchiveState {
+  std::vector<std::string> heartbeats;
+  Catalog catalog;
+};
+
+bool HasLogAdvanced(const Catalog& earlier, ShardId id, const archive::ShardCatalog& later) {
+  const auto previous = earlier.shards.find(id);
+  return !later.spans.empty() &&
+         (previous == earlier.shards.end() || previous->second.spans.empty() ||
+          previous->second.spans.back().end.sequence < later.spans.back().end.sequence);
+}
+
+// Those of the shards that have a longer log or a new heartbeat in `later`. Nullopt if there is no
+// such shard.
+std::optional<SlotSet> FindRunningSlots(const ArchiveState& earlier, const ArchiveState& later) {
   std::optional<SlotSet> slots;
-  for (const auto& [id, shard] : later.shards) {
-    const auto previous = earlier.shards.find(id);
-    if (shard.spans.empty() ||
-        (previous != earlier.shards.end() && !previous->second.spans.empty() &&
-         previous->second.spans.back().end.sequence >= shard.spans.back().end.sequence)) {
-      continue;
+  for (const auto& [id, shard] : later.catalog.shards) {
+    if (HasLogAdvanced(earlier.catalog, id, shard) ||
+        archive::HasNewHeartbeat(earlier.heartbeats, later.heartbeats, id)) {
+      slots = slots.value_or(SlotSet()) |
+              (shard.spans.empty() ? SlotSet() : shard.spans.back().owned_slots);
     }
-    slots = slots.value_or(SlotSet()) | shard.spans.back().owned_slots;
   }
   return slots;
+}
+
+Status CheckSourceIsSilent(const ArchiveState& earlier, const ArchiveState& later) {
+  const std::optional<SlotSet> slots = FindRunningSlots(earlier, later);
+  if (!slots) return {};
+  const bool has_log_advanced = std::ranges::any_of(later.catalog.shards, [&](const auto& entry) {
+    return HasLogAdvanced(earlier.catalog, entry.first, entry.second);
+  });
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the archive still advances, so its cluster is running{}; --force stops that cluster's "
+      "writes, and --detach leaves it alone",
+      has_log_advanced ? ""
+                       : fmt::format(", and its heartbeats report unarchived log of slots {}",
+                                     slots->ToString()));
 }
 
 bool IsIdle(const StandbyStatus& status) {
@@ -188,16 +215,17 @@ class Promotion {
                         (slots - status_.retired_slots).ToString(), DescribeLag(status_));
   }
 
-  // Returns a catalog in which every shard has advanced since `first_catalog` or has been silent
-  // until `end_time`.
-  Task<Result<Catalog>> WaitForSilentShards(const Catalog& first_catalog, MonotonicTime end_time) {
+  // Returns a state in which every shard has advanced since `first_state` or has been silent until
+  // `end_time`.
+  Task<Result<ArchiveState>> WaitForSilentShards(const ArchiveState& first_state,
+                                                 MonotonicTime end_time) {
     while (true) {
       co_await runtime_.SleepUntil(std::min(runtime_.Now() + kQuietTime, end_time));
       const bool is_last = runtime_.Now() >= end_time;
-      CO_ASSIGN_OR_RETURN(Catalog catalog, co_await LoadWholeCatalog());
+      CO_ASSIGN_OR_RETURN(ArchiveState state, co_await LoadArchiveState());
       const SlotSet silent_slots =
-          SlotSet::All() - FindAdvancedSlots(first_catalog, catalog).value_or(SlotSet());
-      if (is_last || silent_slots.empty()) co_return catalog;
+          SlotSet::All() - FindRunningSlots(first_state, state).value_or(SlotSet());
+      if (is_last || silent_slots.empty()) co_return state;
       if (!options_.report_wait) continue;
       StandbyStatus report = status_;
       report.delays.push_back(
@@ -210,26 +238,32 @@ class Promotion {
   // A part of the source that is running after the mark has to retire.
   Task<Status> DrainLostSource() {
     const MonotonicTime start_time = runtime_.Now();
-    CO_ASSIGN_OR_RETURN(const Catalog first_catalog, co_await LoadWholeCatalog());
+    CO_ASSIGN_OR_RETURN(const ArchiveState first_state, co_await LoadArchiveState());
     const Duration timeout = options_.accepts_data_loss ? kSilenceTimeout : kQuietTime;
-    CO_ASSIGN_OR_RETURN(Catalog catalog,
-                        co_await WaitForSilentShards(first_catalog, start_time + timeout));
+    CO_ASSIGN_OR_RETURN(ArchiveState state,
+                        co_await WaitForSilentShards(first_state, start_time + timeout));
     if (!is_marked_) {
-      if (!options_.accepts_data_loss && FindAdvancedSlots(first_catalog, catalog)) {
-        co_return MakeError(ErrorCode::kInvalidArgument,
-                            "the archive still advances, so its cluster is running; --force stops "
-                            "that cluster's writes, and --detach leaves it alone");
-      }
-      CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(catalog, GetDeadline()));
+      if (!options_.accepts_data_loss) CO_RETURN_IF_ERROR(CheckSourceIsSilent(first_state, state));
+      CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(state.catalog, GetDeadline()));
       CO_RETURN_IF_ERROR(co_await WriteMark());
-      CO_ASSIGN_OR_RETURN(catalog, co_await LoadWholeCatalog());
+      CO_ASSIGN_OR_RETURN(state, co_await LoadArchiveState());
     }
-    CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(catalog, GetDeadline()));
-    const SlotSet running_slots = FindAdvancedSlots(first_catalog, catalog).value_or(SlotSet());
+    CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(state.catalog, GetDeadline()));
+    const SlotSet running_slots = FindRunningSlots(first_state, state).value_or(SlotSet());
     CO_RETURN_IF_ERROR(co_await WaitForRetirement(running_slots));
     // A source that has been reopened has stopped its archive.
     status_.retired_slots = running_slots;
     co_return {};
+  }
+
+  // A running shard that cannot archive its log is among the losses that an operator can accept.
+  Task<Result<ArchiveState>> LoadArchiveState() {
+    ArchiveState state;
+    if (!options_.accepts_data_loss) {
+      CO_ASSIGN_OR_RETURN(state.heartbeats, co_await archive::ListHeartbeats(source_));
+    }
+    CO_ASSIGN_OR_RETURN(state.catalog, co_await LoadWholeCatalog());
+    co_return state;
   }
 
   Task<Result<Catalog>> LoadWholeCatalog() {

@@ -102,8 +102,9 @@ void Archiver::UpdateRoles() {
     coordinator_.reset();
   }
   if (coordinates && !coordinator_) {
-    coordinator_ = std::make_unique<Coordinator>(
-        context_, replicator_, settings, std::bind_front(&Archiver::GetUploaderStatus, this));
+    coordinator_ =
+        std::make_unique<Coordinator>(context_, replicator_, settings, environment_.open_store,
+                                      std::bind_front(&Archiver::GetUploaderStatus, this));
   }
   if (is_in_charge && !settings.is_running && replicator_.role() == ServingRole::kPrimary &&
       store.FindNewestProperty(ShardPropertyKind::kLogCursor, kCursorName)) {

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "cluster/migration/source_shard.h"
+#include "streaming/archive/heartbeats.h"
 #include "streaming/archive/time_text.h"
+#include "streaming/archiver/uploader.h"
 
 namespace pinkv::archive {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr Duration kCursorInterval = 500ms;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPollTimeout = 1s;
+// Above the time between two log objects, and well below the silence that a promotion accepts.
+constexpr Duration kMaxSilentTime = 2s;
 constexpr UnixMillis kMaxLagMillis = 30'000;
 // A gap stays visible for this long, so that an alert cannot miss it.
 constexpr UnixMillis kGapReportMillis = 3'600'000;
@@ -33,7 +37,7 @@ std::optional<SlotSet> FindRetiredSlots(const Store& store) {
 }  // namespace
 
 Coordinator::Coordinator(CopyContext& context, Replicator& replicator,
-                         const ArchiveSettings& settings,
+                         const ArchiveSettings& settings, ObjectStoreFactory open_store,
                          std::function<UploaderStatus()> get_own_status)
     : context_(context),
       replicator_(replicator),
@@ -62,6 +66,12 @@ Coordinator::Coordinator(CopyContext& context, Replicator& replicator,
   selection_->Update(context.runtime.Now(), ListCandidates(), nullptr);
   scope_.Spawn(LogCursorPeriodically());
   scope_.Spawn(SuperviseUploader());
+  // The failover counts as a delay.
+  const UnixMillis lag_ms = context.store.clock().EstimateTime() - state_.archived_time;
+  upload_time_ = context.runtime.Now() - 1ms * std::clamp<UnixMillis>(lag_ms, 0, kMaxLagMillis);
+  scope_.Spawn(WriteHeartbeats(context.runtime, std::move(open_store), GetLocation(settings),
+                               settings.archive_id, context.shard,
+                               std::bind_front(&Coordinator::IsLogDelayed, this)));
 }
 
 // One record is in flight at a time, so a primary without a quorum adds no more. The end of a
@@ -79,6 +89,7 @@ Task<> Coordinator::LogCursorPeriodically() {
         (!is_urgent && newest && newest->end.address > store.applied().address)) {
       continue;
     }
+    commit_time_ = context_.runtime.Now();
     state_.uploader = selection_->uploader();
     state_.abandoned_end = selection_->abandoned_end();
     if (context_.cluster.view()->IsFormatLevel6Enabled()) {
@@ -139,7 +150,9 @@ void Coordinator::AdoptStatus(const UploaderStatus& status) {
   if (!status.log_error.empty()) log_error_ = status.log_error;
   if (!status.archived_end) return;
   log_error_ = status.log_error;
-  address_ = std::min(status.archived_end->position.address, context_.store.commit_address());
+  const LogAddress address =
+      std::min(status.archived_end->position.address, context_.store.commit_address());
+  if (std::exchange(address_, address) != address) upload_time_ = context_.runtime.Now();
   state_.initial_state.reset();
   state_.archived_time = status.archived_end->time;
   state_.needs_snapshot = status.needs_snapshot;
@@ -150,6 +163,12 @@ void Coordinator::AdoptStatus(const UploaderStatus& status) {
                        : !status.retention_error.empty() ? "retention: " + status.retention_error
                                                          : "";
   if (maintenance_error_.empty()) maintenance_success_time_ = context_.runtime.Now();
+}
+
+// A primary without a quorum takes no writes, and its heartbeats would block every promotion.
+bool Coordinator::IsLogDelayed() const {
+  const MonotonicTime now = context_.runtime.Now();
+  return now >= upload_time_ + kMaxSilentTime && now < commit_time_ + 2 * kCursorInterval;
 }
 
 void Coordinator::UpdateConditions() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "streaming/archive/heartbeats.h"
 #include "streaming/archive/retention.h"
 #include "streaming/archiver/removed_shards.h"
 
@@ -14,6 +15,8 @@ namespace {
 // With the time of one request, this is what the loss of the whole cluster loses.
 constexpr Duration kUploadInterval = 1500ms;
 constexpr size_t kTargetObjectBytes = 8 * kMiB;
+// A longer upload is accompanied by heartbeats.
+constexpr Duration kMaxSilentUploadTime = 500ms;
 // Often enough to find the batches in the log's in-memory tail.
 constexpr Duration kReadInterval = 100ms;
 constexpr Duration kRetryDelay = 250ms;
@@ -82,6 +85,9 @@ Task<> Uploader::Run() {
   scope_.Spawn(RunSnapshots());
   scope_.Spawn(RunRetention());
   scope_.Spawn(WatchRemovedShards());
+  scope_.Spawn(WriteHeartbeats(runtime_, open_store_, GetLocation(settings_), settings_.archive_id,
+                               context_.shard,
+                               [this] { return runtime_.Now() >= heartbeat_time_; }));
   while (true) {
     const Status status = co_await ResumeLog();
     status_.log_error = GetErrorText(status);
@@ -194,6 +200,8 @@ Task<Status> Uploader::UploadLog(LogHeader header) {
         if (epoch < co_await WaitForRecoveryEpoch())
           co_return MakeError(ErrorCode::kAborted, "the shard was recovered");
       }
+      heartbeat_time_ = runtime_.Now() + kMaxSilentUploadTime;
+      const absl::Cleanup end_heartbeats = [this] { heartbeat_time_ = kNoDeadline; };
       CO_RETURN_IF_ERROR(co_await archive_->WriteObject(GetLogName(context_.shard, sequence),
                                                         Encode(header), body));
       runtime_.ReachProbe("archive.log_written");

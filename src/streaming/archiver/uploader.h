@@ -67,6 +67,7 @@ class Uploader {
   std::optional<SnapshotHeader> newest_snapshot_;  // Nullopt while unknown.
   TransferProgress snapshot_progress_;
   MonotonicTime next_optional_snapshot_time_;
+  MonotonicTime heartbeat_time_ = kNoDeadline;  // If a log object is still uploading then.
   TaskScope scope_;
 };
 

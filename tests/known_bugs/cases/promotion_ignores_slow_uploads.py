@@ -1,8 +1,8 @@
 """Promise: `promote` refuses if the archive still advances (docs/standby.md).
 
 Trigger: the source is running, but each upload of a log object takes 15 s, as one of a backlog does
-on a slow link. Expected: the command refuses. Actual: it treats the source as lost, and opens the
-standby without an acknowledged write. In the control no upload is delayed.
+on a slow link. Expected: the command refuses, and does not open the standby without an
+acknowledged write. In the control no upload is delayed.
 """
 
 import threading

@@ -10,6 +10,8 @@ namespace {
 
 using ::testing::AllOf;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
 
 class PromotionScenario : public TwoRegions {
  public:
@@ -38,6 +40,18 @@ class PromotionScenario : public TwoRegions {
           return request.simulation == &cluster.simulation() &&
                  request.host != cluster.client_machine().host() && is_blocked(request);
         };
+  }
+  void BlockLogUploads() {
+    BlockRequests(source(), [](const BucketRequest& request) {
+      return request.is_write && request.name.contains("/log/");
+    });
+  }
+  Strings ListHeartbeats() {
+    Strings names;
+    for (const auto& [name, content] : source().bucket().objects) {
+      if (name.contains("/heartbeats/")) names.push_back(name);
+    }
+    return names;
   }
   void UnblockRequests() { source().bucket().faults = {}; }
 
@@ -193,6 +207,72 @@ TEST(PromotionScenario, DoesNotTreatASlowlyUploadingShardAsLost) {
   ASSERT_EQ(regions.IncrementSource(), "1");
   ASSERT_EQ(regions.RunPromotion({.waits = true, .accepts_data_loss = true}), "OK");
   EXPECT_EQ(regions.IncrementStandby(), "2");
+}
+
+TEST(PromotionScenario, RefusesASourceWhoseLogUploadsAreSlow) {
+  PromotionScenario regions("heartbeats");
+  regions.RunFor(10s);
+  EXPECT_THAT(regions.ListHeartbeats(), IsEmpty());
+  regions.BlockLogUploads();
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  // The first attempt begins before any heartbeat exists.
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_THAT(regions.RunPromotion({.waits = true}), HasSubstr("heartbeats report unarchived"));
+  }
+  EXPECT_FALSE(regions.IsMarked());
+  regions.UnblockRequests();
+  regions.RunFor(5s);
+  EXPECT_EQ(regions.ListHeartbeats().size(), regions.source().options().shard_count);
+  EXPECT_EQ(regions.RunPromotion({.is_forced = true}), "OK");
+  EXPECT_EQ(regions.IncrementStandby(), "2");
+}
+
+TEST(PromotionScenario, RefusesASourceWhoseUploadersCannotReadTheStore) {
+  PromotionScenario regions("no upload begins");
+  regions.BlockRequests(regions.source(), [](const BucketRequest& request) {
+    return request.name.contains("/shards/");
+  });
+  // Each new uploader hangs in its first listing, so only the primaries write heartbeats.
+  for (SimulatedNode& node : regions.source().nodes()) node.Crash();
+  for (SimulatedNode& node : regions.source().nodes()) node.Start();
+  regions.RunFor(10s);
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  EXPECT_THAT(regions.RunPromotion({}), HasSubstr("heartbeats report unarchived"));
+}
+
+TEST(PromotionScenario, WaitsForTheUploadsOfAReplicaThatOutlivesItsPrimary) {
+  PromotionScenario regions("only the uploader runs");
+  Scenario& source = regions.source();
+  const std::string log_directory = archive::GetLogDirectory(regions.GetOwner(source));
+  std::string uploader_host;
+  regions.BlockRequests(source, [&](const BucketRequest& request) {
+    if (!request.is_write || !request.name.contains(log_directory)) return false;
+    uploader_host = request.host;
+    return true;
+  });
+  regions.RunFor(2s);
+  ASSERT_EQ(regions.IncrementSource(), "1");
+  regions.RunFor(1s);
+  for (SimulatedNode& node : source.nodes()) {
+    if (node.machine().host() != uploader_host) node.Crash();
+  }
+  regions.RunFor(5s);
+  EXPECT_THAT(regions.RunPromotion({}), HasSubstr("heartbeats report unarchived"));
+  regions.UnblockRequests();
+  regions.RunFor(5s);
+  EXPECT_EQ(regions.RunPromotion({}), "OK");
+  EXPECT_EQ(regions.IncrementStandby(), "2");
+}
+
+TEST(PromotionScenario, HeartbeatsOfALostSourceDoNotDelayThePromotion) {
+  PromotionScenario regions("lost with a backlog");
+  regions.BlockLogUploads();
+  regions.RunFor(5s);
+  regions.DestroySource();
+  ASSERT_THAT(regions.ListHeartbeats(), Not(IsEmpty()));
+  const Duration start = regions.standby().GetElapsedTime();
+  EXPECT_EQ(regions.RunPromotion({}), "OK");
+  EXPECT_LT(regions.standby().GetElapsedTime() - start, 10s);
 }
 
 TEST(PromotionScenario, WaitsForAHandoffWhoseSearchHangs) {
