@@ -13,7 +13,7 @@ files of each retry. The retry was also charged twice, once as residual bytes.
 **Fix.** Growth counts only as far as a slot's bytes exceed what its members take at their size in its oldest run. A new wait replaces the residual bytes of the earlier one.
 The case above takes one attempt and 21 s.
 
-**What remains.** New members that are much smaller than the older ones of their slot hide overwrites in the same run, so the charge can be too low ([bug 560](bug-560-small-members-hide-leased-garbage.md)). Much larger ones are overcharged.
+**What remains.** New members that are much larger than the older ones of their slot are overcharged. Much smaller ones hid overwrites, which was [bug 560](bug-560-small-members-hide-leased-garbage.md).
 
 **Test.** `DeferredMergeTest.OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnds`. Its predecessor added new members and required a charge for them. It now requires none for those, and the same
 charge as before for overwrites. An independent tester (model) judged it as strict.

@@ -1,6 +1,6 @@
 # Bug 560: small new members hide leased garbage from the cap
 
-Found by an independent tester (model), who tried to break the fix of bug 557. Open.
+Found by an independent tester (model), who tried to break the fix of bug 557. Fixed.
 
 **How it shows.** During the sync of a hash of 160 MB, each HSET overwrites a field of 2,000 bytes and adds one of a single byte. Under a cap of 16 MiB the lease reported about 25 KB, and its node had
 314 MiB, against 166 to 271 MiB on the others. That happened in two runs; the copies without leases vary a lot.
@@ -9,6 +9,14 @@ Found by an independent tester (model), who tried to break the fix of bug 557. O
 
 **Failed attempt.** Charging all growth has no such gap, but revoked the syncs of growing collections in a loop ([bug 557](bug-557-growth-is-charged-as-garbage.md)).
 
-**Untried.** A run's writer knows which entries replace older ones, so it could store their bytes with the run.
+**Fix.** An entry's weight already tells an overwrite or a removal from an insertion. The run writer sums the bytes of those for each block group, and the estimate takes that as a
+lower bound. An overwritten value is assumed to have the size of the new one, which is what the disk grows by. A removed member gets the mean size in its slot's oldest run.
 
-**Test.** `small_members_hide_leased_garbage.py` is the expected failure.
+The first plan stored the sums in the run, as a level-6 format. That is needless: the charge never exceeds the growth since the merge first waited, and this process has written those runs.
+
+**Cost.** 8 bytes of memory per block group, and one pass over the directory of each written block that has more than insertions. In the tester's case the lease now reports 11 to 12 MB,
+so the writer is slowed and the lease is revoked, as for any other overwrites. The script then takes 500 s instead of 80 s, and its verdict was noisy, so the unit test replaces it.
+
+**What remains.** A removal has no size. Removing members far above their slot's mean, while adding as many bytes in more members, is still charged too little.
+
+**Test.** `DeferredMergeTest.SmallNewMembersDoNotHideReplacedOnes`, for overwrites and for removals beside insertions. The charge must be within a tenth of the replaced bytes.

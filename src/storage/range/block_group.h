@@ -62,6 +62,9 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   RunVersion version : 8 = RunVersion::kVersion1;
   uint32_t index_size = 0;
   uint32_t index_checksum = 0;  // The last four bytes of the encoded index.
+  // What the entries make obsolete. These are not stored, so both are 0 in a loaded group.
+  uint32_t obsolete_bytes = 0;  // An overwritten value is assumed to have the size of the new one.
+  uint32_t removal_count = 0;   // Of members with values, whose sizes are unknown.
   std::vector<BlockInfo> blocks;
   std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
   std::string separators;

@@ -43,8 +43,22 @@ bool MustWaitForOtherMerge(std::span<const RunSummary> runs, uint64_t merge_id,
   return has_other_merge_begun && partial_file_bytes > space_bytes / kPartialFileSpaceDivisor;
 }
 
+// What the writer of `part` has counted. EstimateCancelledBytes has the removals that no insertion
+// offsets.
+double SumObsoleteBytes(const SlotRun& part, double member_bytes) {
+  uint64_t obsolete_bytes = 0;
+  int64_t removal_count = std::min<int64_t>(part.member_count, 0);
+  for (const auto& group : part.groups) {
+    obsolete_bytes += group->obsolete_bytes;
+    removal_count += group->removal_count;
+  }
+  return static_cast<double>(obsolete_bytes) +
+         member_bytes * static_cast<double>(std::max<int64_t>(removal_count, 0));
+}
+
 // The bytes that each slot has beyond what its members take at the size that they have in its
-// oldest run. Overwrites add such bytes, and new members do not.
+// oldest run. Overwrites add such bytes, and new members do not. Small new members would hide them,
+// so the counts of the writer are a lower bound. The runs since a merge's first wait have those.
 Task<uint64_t> EstimateReplacedBytes(Executor& executor, std::vector<RunRef> runs) {
   std::vector<double> member_bytes(kSlotCount);
   std::vector<double> excess_bytes(kSlotCount);
@@ -54,7 +68,8 @@ Task<uint64_t> EstimateReplacedBytes(Executor& executor, std::vector<RunRef> run
       const auto added_count = static_cast<double>(std::max<int64_t>(part->member_count, 0));
       double& size = member_bytes[part->slot.value];
       if (size == 0 && added_count > 0) size = disk_bytes / added_count;
-      excess_bytes[part->slot.value] += std::max(0.0, disk_bytes - added_count * size);
+      excess_bytes[part->slot.value] +=
+          std::max(SumObsoleteBytes(*part, size), disk_bytes - added_count * size);
     }
     co_await executor.Yield();
   }

@@ -1,6 +1,7 @@
 #include "storage/range/run_writer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "storage/range/bloom_filter.h"
@@ -20,6 +21,18 @@ constexpr size_t kMinFieldsPerExtent = 256;
 // The shortest prefix of `key` that is above `previous_key`.
 std::string_view FindSeparator(std::string_view previous_key, std::string_view key) {
   return key.substr(0, std::ranges::mismatch(previous_key, key).in2 - key.begin() + 1);
+}
+
+void CountObsoleteEntries(const Block& block, KeySpaceId space_id, BlockGroup& group) {
+  for (size_t index = 0; index < block.count(); ++index) {
+    const int weight = block.SumWeightsBefore(index + 1) - block.SumWeightsBefore(index);
+    if (weight > 0) continue;
+    // A removal without a value is as large as the entry that it cancels.
+    const size_t entry_count = weight < 0 && !HasValues(space_id) ? 2 : 1;
+    group.obsolete_bytes += static_cast<uint32_t>(
+        entry_count * Block::GetEncodedSize(block.GetEntry(index), block.version()));
+    if (weight < 0 && HasValues(space_id)) ++group.removal_count;
+  }
 }
 
 }  // namespace
@@ -155,6 +168,9 @@ void RunWriter::FinishBlock() {
     separator = lower_bound_key_;
   }
   group.AddBlock(separator, bytes.size(), weights);
+  if (std::cmp_less(weights.total, block.count())) {
+    CountObsoleteEntries(block, space_->space_id, group);
+  }
   previous_block_last_key_ = block.GetEntry(block.count() - 1).key;
   while (!tombstones_.empty() &&
          !GetPosition(tombstones_.front()).IsAbove(*space_, *previous_block_last_key_)) {

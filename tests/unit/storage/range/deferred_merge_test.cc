@@ -48,5 +48,47 @@ TEST(DeferredMergeTest, OverwritesDuringTheDeferralAreChargedUntilTheDeferralEnd
   EXPECT_LE(harness.index->GetStatistics().run_count, range::kTargetRunCount);
 }
 
+// Each replaced value comes with a new field of one byte.
+TEST(DeferredMergeTest, SmallNewMembersDoNotHideReplacedOnes) {
+  constexpr CollectionKey kHash{SlotId{7}, CollectionId{1}};
+  constexpr int kRunCount = range::kTargetRunCount + 1;
+  constexpr int kFieldsPerRun = 8000 / kRunCount;
+  const std::string value(2000, 'v');
+  for (const bool renames_fields : {false, true}) {
+    Simulation simulation(1);
+    RangeHarness harness(simulation, "node", 256 * kMiB);
+    harness.live_collections.insert(kHash);
+    const auto write_field = [&](std::string_view prefix, int index, bool existed,
+                                 std::optional<std::string_view> new_value) {
+      harness.index->Apply(FieldRecord{kHash.slot, kHash.id, fmt::format("{}{}", prefix, index),
+                                       existed, new_value});
+      harness.WaitWhileOverloaded();
+    };
+    FileSet leased_files;
+    for (int index = 0; index < kRunCount * kFieldsPerRun; ++index) {
+      write_field("cart", index, /*existed=*/false, value);
+      if ((index + 1) % kFieldsPerRun == 0) leased_files = harness.TakeCheckpoint();
+    }
+    for (const FileSetEntry& entry : leased_files) entry.file->data_file()->set_leased(true);
+    harness.Reopen(leased_files);
+    simulation.RunFor(2s);
+
+    for (int index = 0; index < kFieldsPerRun; ++index) {
+      if (renames_fields) write_field("cart", index, /*existed=*/true, std::nullopt);
+      write_field(renames_fields ? "order" : "cart", index, /*existed=*/!renames_fields, value);
+      write_field("visit", index, /*existed=*/false, "1");
+    }
+    harness.TakeCheckpoint();
+    simulation.RunFor(2s);
+    uint64_t deferred_bytes = 0;
+    for (const FileSetEntry& entry : leased_files) {
+      deferred_bytes += entry.file->data_file()->deferred_bytes();
+    }
+    const auto replaced_bytes = static_cast<double>(kFieldsPerRun * value.size());
+    EXPECT_NEAR(static_cast<double>(deferred_bytes), replaced_bytes, replaced_bytes / 10)
+        << "renames_fields=" << renames_fields;
+  }
+}
+
 }  // namespace
 }  // namespace pinkv
