@@ -14,7 +14,9 @@ lower bound. An overwritten value is assumed to have the size of the new one, wh
 
 The first plan stored the sums in the run, as a level-6 format. That is needless: the charge never exceeds the growth since the merge first waited, and this process has written those runs.
 
-**Cost.** 8 bytes of memory per block group, and one pass over the directory of each written block that has more than insertions. In the tester's case the lease now reports 11 to 12 MB,
+The first version added 8 bytes to each group, which broke the bound of four bytes of memory per member for small collections. The sums now use spare bits of the group's offsets.
+
+**Cost.** One pass over the directory of each written block that has more than insertions. In the tester's case the lease now reports 11 to 12 MB,
 so the writer is slowed and the lease is revoked, as for any other overwrites. The script then takes 500 s instead of 80 s, and its verdict was noisy, so the unit test replaces it.
 
 **What remains.** A removal has no size. Removing members far above their slot's mean, while adding as many bytes in more members, is still charged too little.

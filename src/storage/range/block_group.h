@@ -57,14 +57,15 @@ struct BlockGroup : std::enable_shared_from_this<BlockGroup> {
   void DescribeEncodedIndex(std::string_view bytes);
 
   SectionFileRef file;
-  uint64_t file_offset = 0;
-  uint64_t offset_in_section : 56 = 0;
+  // A file is little larger than a segment, which has at most 1 GiB. The two counts say what the
+  // entries make obsolete. They are not stored, so they are 0 in a loaded group.
+  uint64_t file_offset : 34 = 0;
+  uint64_t obsolete_bytes : 30 = 0;  // An overwritten value counts with the size of the new one.
+  uint64_t offset_in_section : 34 = 0;
+  uint64_t removal_count : 22 = 0;  // Of members with values, whose sizes are unknown.
   RunVersion version : 8 = RunVersion::kVersion1;
   uint32_t index_size = 0;
   uint32_t index_checksum = 0;  // The last four bytes of the encoded index.
-  // What the entries make obsolete. These are not stored, so both are 0 in a loaded group.
-  uint32_t obsolete_bytes = 0;  // An overwritten value is assumed to have the size of the new one.
-  uint32_t removal_count = 0;   // Of members with values, whose sizes are unknown.
   std::vector<BlockInfo> blocks;
   std::vector<uint64_t> separator_words;  // LoadKeyWord of each separator, for binary search.
   std::string separators;

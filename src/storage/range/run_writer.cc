@@ -29,8 +29,8 @@ void CountObsoleteEntries(const Block& block, KeySpaceId space_id, BlockGroup& g
     if (weight > 0) continue;
     // A removal without a value is as large as the entry that it cancels.
     const size_t entry_count = weight < 0 && !HasValues(space_id) ? 2 : 1;
-    group.obsolete_bytes += static_cast<uint32_t>(
-        entry_count * Block::GetEncodedSize(block.GetEntry(index), block.version()));
+    group.obsolete_bytes +=
+        entry_count * Block::GetEncodedSize(block.GetEntry(index), block.version());
     if (weight < 0 && HasValues(space_id)) ++group.removal_count;
   }
 }
