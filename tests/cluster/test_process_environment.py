@@ -22,6 +22,8 @@ PORTS_PER_NODE = 20
 METRICS_PORT_OFFSET = 9
 DNS_PORT = 53
 DNS_HEADER_SIZE = 12
+FS_IOC_GETFLAGS = 0x80086601
+FS_TOPDIR_FL = 0x20000
 
 
 @contextmanager
@@ -180,3 +182,14 @@ def test_node_exits_during_a_name_lookup(build, tmp_path):
         assert b"etcd" in silent_server.socket.recv(512)
         process.send_signal(signal.SIGQUIT)
         assert process.wait(60) == 0
+
+
+def test_ext4_spreads_the_copies_over_block_groups(start_cluster):
+    cluster = start_cluster()
+    directory = cluster.directory / "n1"
+    if "ext" not in subprocess.check_output(["stat", "-f", "-c", "%T", directory], text=True):
+        pytest.skip("the data directory is not on ext4")
+    descriptor = os.open(directory, os.O_RDONLY)
+    (flags,) = struct.unpack_from("i", fcntl.ioctl(descriptor, FS_IOC_GETFLAGS, bytes(8)))
+    os.close(descriptor)
+    assert flags & FS_TOPDIR_FL

@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -116,6 +118,13 @@ Result<FileDescriptor> LockPath(const std::string& path, Duration timeout) {
     std::this_thread::sleep_for(kLockPollInterval);
   }
   return descriptor;
+}
+
+void SpreadSubdirectories(const FileDescriptor& directory) {
+  int flags = 0;
+  if (ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_TOPDIR_FL;
+  ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 bool IsPathReplaced(const FileDescriptor& descriptor, const std::string& path) {

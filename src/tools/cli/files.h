@@ -32,6 +32,11 @@ Status WriteTextFile(const std::string& path, std::string_view text);
 // kConflict if another process still holds the lock after `timeout`.
 Result<FileDescriptor> LockPath(const std::string& path, Duration timeout);
 
+// Asks ext4 to give each new subdirectory a block group of its own, like `chattr +T`. Without a
+// journal, creating a file searches past every inode that was recently deleted in its group. See
+// journal/slot-group-size.md. Other file systems refuse the hint, which is harmless.
+void SpreadSubdirectories(const FileDescriptor& directory);
+
 // Whether `path` no longer names the file or directory that `descriptor` has open. False if an I/O
 // error leaves that unknown.
 bool IsPathReplaced(const FileDescriptor& descriptor, const std::string& path);

@@ -249,6 +249,7 @@ Status StartAndRunNode(const NodeFlags& flags) {
         runtime->RunTask(runtime->file_system().CreateDirectories(options.data_directory)));
   }
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockPath(options.data_directory, kLockTimeout));
+  SpreadSubdirectories(lock);
   RETURN_IF_ERROR(WaitForWritesOfExitedProcesses(options.data_directory, kPendingWriteTimeout));
 
   const EventLoopOptions loop_options{
