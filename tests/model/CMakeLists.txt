@@ -188,3 +188,18 @@ set(sync_faults SLOTS=2 RECORDS=2 FAILURES=1 RESTARTS=1 GAPS=1 DAMAGES=1)
 add_model_test(sync AllFaults ${sync_faults})
 add_model_test(sync ThreeSlots SLOTS=3 RECORDS=2 FAILURES=0 RESTARTS=0 GAPS=0 DAMAGES=0)
 add_weakening_tests(sync ${sync_faults})
+
+# journal/speculative-batches.md has the larger searches.
+set(pause WRITES=2 PAUSES=1 STEPS=0 DISCONNECTIONS=0 RESTORES=0)
+set(paused_primary ${pause} SHARED_HOST=0 MESSAGES=1)
+set(WEAKEN_SEND_TO_SAME_HOST ${pause} SHARED_HOST=1 MESSAGES=2)
+set(WEAKEN_DISCONNECTION_RESOLVES
+    WRITES=2 PAUSES=0 STEPS=0 DISCONNECTIONS=2 RESTORES=1 SHARED_HOST=0 MESSAGES=1)
+add_model_test(clock_round PausedPrimary ${paused_primary})
+add_model_test(clock_round PausedHost ${WEAKEN_SEND_TO_SAME_HOST})
+add_model_test(clock_round RestoredDisk ${WEAKEN_DISCONNECTION_RESOLVES})
+add_model_test(clock_round RewoundStream
+    WRITES=2 PAUSES=0 STEPS=0 DISCONNECTIONS=1 RESTORES=0 SHARED_HOST=0 MESSAGES=2)
+add_model_test(clock_round AllFaults
+    WRITES=1 PAUSES=1 STEPS=1 DISCONNECTIONS=2 RESTORES=1 SHARED_HOST=0 MESSAGES=2)
+add_weakening_tests(clock_round ${paused_primary})
