@@ -22,7 +22,8 @@ The first two columns are on tmpfs, the last on a disk at 30,000/s.
 | No check (unsafe) | 2.9; 6.4 | 16.5 | |
 
 The commit's own acknowledgement cannot be the check. The primary has logged the batch by then, and
-may crash and be elected again.
+may crash and be elected again. A replica can log it first, though, and in a series of such writes it
+does: see [speculative batches](speculative-batches.md).
 
 ## Design
 

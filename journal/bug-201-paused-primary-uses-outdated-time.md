@@ -49,7 +49,7 @@ Any other write at worst changes a key that has expired, which equals not execut
 
 **Changed test.** `DeadlineFromAnOutdatedTimeIsNotAcknowledged` required the closed connection. It now requires `TRYAGAIN` and no key, or OK and the right deadline.
 
-**Cost.** One more round trip for those writes, and for reads on a replica on the primary's host. A primary's reads wait for a silent remote voter, as its writes do.
+**Cost.** One more round trip for those writes, unless they come [in a series](speculative-batches.md), and for reads on a replica on the primary's host. A primary's reads wait for a silent remote voter, as its writes do.
 The table has `pinkv-bench` on one shard of three local nodes on an idle 32-core AMD EPYC VM, with 50,000 keys and Zipf 0.99. Each version ran three times for 3 s, alternately, and every answer was right.
 
 | Workload | Connections × pipeline | Writes/s before | After | Median write before, ms | After |

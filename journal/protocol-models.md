@@ -30,7 +30,7 @@ which the unweakened model has none.
 | 3 | 2 | 3 | 1 | 2 | 1 | Incomplete at 49,803,820, with a limit of 9,000 MiB | No |
 
 Not covered: liveness, four copies with all fault kinds at once, replica read indexes, and
-migrations of overlapping slot sets.
+migrations of overlapping slot sets. The clock round has [its own model](speculative-batches.md#the-model).
 
 ## Choices and wrong guesses
 

@@ -449,7 +449,7 @@ void Replicator::SupervisePrimary() {
   const ShardRecord& record = role_manager_->metadata().record();
   const MonotonicTime now = context_.runtime.Now();
   const Primary& primary = *role_manager_->primary();
-  if (context_.store.failure() || record.epoch > epoch()) {
+  if (context_.store.failure() || record.epoch > epoch() || primary.must_step_down()) {
     role_manager_->StepDown();
   } else if (std::max(record.reserved_epoch, primary.latest_member_promise()) <= epoch()) {
     rival_reservation_time_.reset();

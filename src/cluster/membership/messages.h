@@ -64,6 +64,9 @@ struct StreamAppend {
   std::optional<std::vector<LogLease>> log_leases;
   StreamTimestamps timestamps;
   std::optional<UnixMillis> time{};  // ShardClock::ReadStreamTime.
+  // If set, the payload still waits for this round, so the replica logs it only if `time` is right.
+  // Requires format level 6. See replication/speculative_log.h.
+  std::optional<uint64_t> clock_round{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };
@@ -84,6 +87,9 @@ struct StreamAck {
   std::optional<bool> has_wrong_clock{};
   // True or unset. See Store::IsKeyCountBlocked.
   std::optional<bool> has_starved_key_count{};
+  // Sent once for each refused payload, which starts here. The replica ignores all later payloads
+  // until one starts at this address again.
+  std::optional<LogAddress> refused_address{};
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<6>(output, *this); }
 };

@@ -9,6 +9,7 @@
 #include "cluster/replication/log_stream_scheduler.h"
 #include "cluster/replication/quorum.h"
 #include "cluster/replication/round_trip_meter.h"
+#include "cluster/replication/speculative_log.h"
 
 namespace pinkv {
 
@@ -16,6 +17,8 @@ namespace pinkv {
 struct PrimaryState {
   // Returns a round that starts after this call.
   uint64_t RequestRound();
+  // Whether the shard may use speculative batches now, and `copy` may get them.
+  bool MaySpeculate(CopyId copy) const;
 
   CopyContext& context;
   ShardMetadata& metadata;
@@ -29,6 +32,7 @@ struct PrimaryState {
 
   Quorum quorum;
   LogStreamScheduler feeds;
+  SpeculativeLog speculative_log{context.runtime, context.store};
   Epoch latest_member_promise;  // For which a member has refused the stream.
   bool is_activated = false;
   bool has_lease = false;  // As of the last acknowledgement.
@@ -69,7 +73,10 @@ class LogSender {
   // The time until which new batches and rounds are held back. At most the current time if they are
   // due. `sent` is the last message, and `sent_address` the end of the sent log.
   MonotonicTime GetDelayEnd(const StreamAppend& sent, LogAddress sent_address) const;
+  // Zero if speculative batches have taken `sent_address` beyond the log.
+  uint64_t CountUnsentBytes(LogAddress sent_address) const;
   Task<Status> ReceiveAcks(PeerConnection& connection);
+  Status RecordAcceptanceAndRefusal(const StreamAck& ack);
   bool IsSeedingLogLimitedByReceiver() const;
   bool IsCatchUpPaced(LogAddress sent_address) const;
   void PaceCatchUp(LogAddress sent_address, MonotonicTime read_time);
@@ -94,7 +101,8 @@ class LogSender {
   MonotonicTime last_send_time_;
   // The log up to here is due, although it may take several messages.
   LogAddress flush_address_;
-  MonotonicTime reading_end_;  // Until then the replica counts as serving reads.
+  std::optional<LogAddress> rewind_address_;  // Of a refusal that SendLog has not seen yet.
+  MonotonicTime reading_end_;                 // Until then the replica counts as serving reads.
   // The replica's last read request, which is accepted once read_round_ is confirmed.
   uint64_t received_read_request_ = 0;
   uint64_t read_round_ = 0;

@@ -35,6 +35,8 @@ class Primary {
   Epoch latest_member_promise() const { return state_.latest_member_promise; }
   // True while it accepts client requests.
   bool is_serving() const { return is_serving_; }
+  // True if held batches can neither be logged nor discarded in this epoch.
+  bool must_step_down() const { return must_step_down_; }
   const Quorum& quorum() const { return state_.quorum; }
   // Notified when quorum() or the local durable address changes.
   Notifier& quorum_changed() { return quorum_changed_; }
@@ -100,6 +102,7 @@ class Primary {
   // Logs the held batches that may be, and discards the others if their check has failed or has
   // taken `timeout`.
   void AdvanceClockChecks(Duration timeout);
+  void RequestStepDown(std::string_view reason);
   void UpdateRemoteVoters();
   void UpdateFeedCandidates();
   void UpdatePreferredVoter();
@@ -126,6 +129,7 @@ class Primary {
   MonotonicTime lease_end_;
   bool is_serving_ = false;
   bool has_stopped_serving_ = false;
+  bool must_step_down_ = false;
   LagMeter local_lag_;
   std::map<CopyId, Peer> peers_;
   TaskScope scope_;

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/membership/log_copy.h"
 #include "cluster/membership/timeouts.h"
+#include "cluster/replication/speculative_log.h"
 #include "cluster/sync/log_relay.h"
 
 namespace pinkv {
@@ -99,7 +100,8 @@ Task<Status> Replica::ReceiveAppends() {
     }
     round_trips_.RecordTimestamps(message.timestamps,
                                   !connection_->payload().empty() || message.round > round_);
-    if (!connection_->payload().empty() && !is_discarding_batches_) {
+    if (!connection_->payload().empty() && !is_discarding_batches_ &&
+        AdmitPayload(message, connection_->payload())) {
       CO_RETURN_IF_ERROR(co_await AppendPayload(source, connection_->payload()));
     }
     HandleAppend(message);
@@ -132,6 +134,20 @@ Task<Status> Replica::AppendPayload(const PeerAddress& source, std::string_view 
   Task<Status> append = AppendReceivedBatches(context_, source, batches);
   if (!store_.throttle().IsOverloaded()) return append;
   return Race(context_.runtime, std::move(append), DiscardBatchesOnceStalled());
+}
+
+bool Replica::AdmitPayload(const StreamAppend& message, std::string_view batches) {
+  const LogAddress log_end = store_.log().end().address;
+  if (is_awaiting_rewind_ && batches.size() >= kBatchHeaderBytes &&
+      PeekBatchAddress(batches) != log_end) {
+    return false;
+  }
+  is_awaiting_rewind_ = message.clock_round &&
+                        !(message.time && AgreesWithPrimaryTime(store_.clock(), *message.time));
+  if (!is_awaiting_rewind_) return true;
+  context_.runtime.ReachProbe("replication.speculative_batch_refused");
+  unreported_refusal_address_ = log_end;
+  return false;
 }
 
 // The messages still tell a former primary the outcome of its last writes, and who succeeds it.
@@ -208,7 +224,11 @@ void Replica::HandleAppend(StreamAppend& message) {
   }
   has_output_.NotifyAll();
   if (message.log_leases) RetainLogForMembers(context_, std::move(*message.log_leases));
-  if (message.round > round_) has_round_with_batches_ = !connection_->payload().empty();
+  // The primary's own log write waits for the clock round of a speculative batch.
+  if (message.round > round_) {
+    has_round_with_batches_ =
+        !connection_->payload().empty() && message.clock_round.value_or(0) <= round_;
+  }
   round_ = std::max(round_, message.round);
   if (is_answer) {
     answered_read_request_ = message.answered_read_request;
@@ -249,7 +269,8 @@ Task<Status> Replica::SendAcks() {
           std::min(send_deadline, runtime.Now() + (is_writing_log ? kMaxConfirmationDelay : 0ms));
     }
     if (ack.durable_address == sent.durable_address && ack.read_request == sent.read_request &&
-        !has_unanswered_heartbeat_ && runtime.Now() < send_deadline) {
+        !has_unanswered_heartbeat_ && !unreported_refusal_address_ &&
+        runtime.Now() < send_deadline) {
       co_await has_output_.Wait(send_deadline);
       co_await runtime.WaitForEndOfTurn();
       continue;
@@ -267,6 +288,7 @@ Task<Status> Replica::SendAcks() {
     sent.write_rate_limit = store_.leases().GetWriteRateLimit();
     if (store_.IsIndexMemoryExhausted()) sent.is_memory_full = true;
     if (store_.IsKeyCountBlocked()) sent.has_starved_key_count = true;
+    sent.refused_address = std::exchange(unreported_refusal_address_, std::nullopt);
     connection_->Send(sent);
     if (connection_->queued_output_bytes() > kLogChunkBytes) {
       CO_RETURN_IF_ERROR(co_await connection_->WaitForOutput(0));

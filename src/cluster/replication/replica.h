@@ -1,7 +1,8 @@
 // The receiving end of one log stream.
 //
 // Invariants:
-//   - It acknowledges only durable addresses of a log that matches its primary's.
+//   - It acknowledges only durable addresses of a log that matches its primary's, or continues it
+//     with speculative batches whose time this copy has checked.
 //   - It never discards a checkpoint, nor writes that recover-shard has abandoned.
 //   - It exists only while its epoch is the copy's promise, so each message confirms that epoch.
 #pragma once
@@ -57,6 +58,8 @@ class Replica {
   Task<Status> ReceiveAppends();
   Task<Status> FollowRelay(PeerAddress relay);
   Task<Status> AppendPayload(const PeerAddress& source, std::string_view batches);
+  // False if the payload of `message` is refused, or follows a refused one.
+  bool AdmitPayload(const StreamAppend& message, std::string_view batches);
   bool WouldDiscardData(const StreamStart& start) const;
   void RecordRefusal();
   Task<Status> MatchLog(StreamStart start);
@@ -84,6 +87,8 @@ class Replica {
   bool is_discarding_batches_ = false;  // The local log stays a prefix of the primary's.
   bool has_unanswered_heartbeat_ = false;
   bool has_round_with_batches_ = false;  // Whether the message that raised round_ had any.
+  bool is_awaiting_rewind_ = false;
+  std::optional<LogAddress> unreported_refusal_address_;
   LogAddress primary_commit_address_;
   uint64_t round_ = 0;
   uint64_t observed_bytes_ = 0;

@@ -66,10 +66,14 @@ void ReplyBarriers::EndGeneration() {
   resolution_requested_.NotifyAll();
 }
 
-void ReplyBarriers::EndEpoch() {
+void ReplyBarriers::EndEpoch(LogAddress speculative_end) {
   is_leading_ = false;
   store_.progress().NotifyAll();
   EndGeneration();
+  if (GenerationEnd& end = generation_ends_.back(); speculative_end > end.address) {
+    end.address = speculative_end;
+    end.is_speculative = true;
+  }
 }
 
 BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
@@ -89,8 +93,10 @@ BarrierState ReplyBarriers::GetState(const ReplyBarrier& barrier) const {
 BarrierState ReplyBarriers::GetLogState(const ReplyBarrier& barrier) const {
   if (barrier.generation < generation()) [[unlikely]] {
     const GenerationEnd& end = generation_ends_[barrier.generation];
-    if (barrier.address > end.address || barrier.clock_round > end.checked_round) {
-      return BarrierState::kDiscarded;
+    if (barrier.address > end.address) return BarrierState::kDiscarded;
+    // A later write of a speculative batch may yet commit.
+    if (barrier.clock_round > end.checked_round) {
+      return end.is_speculative ? BarrierState::kFailed : BarrierState::kDiscarded;
     }
   } else if (barrier.clock_round > checked_round_) {
     return BarrierState::kPending;

@@ -37,8 +37,8 @@ enum class BarrierState {
   // The copy lost the primary role or its quorum, or used an outdated time. A write's outcome is
   // unknown: close the connection without a reply. A request without writes may be redirected.
   kFailed,
-  // The address was never logged, or a committed later epoch starts before it. A write that ends
-  // there never commits, and neither does a later one of its generation.
+  // No copy has logged the address, or a committed later epoch starts before it. A write that
+  // ends there never commits, and neither does a later one of its generation.
   kDiscarded,
 };
 
@@ -80,7 +80,8 @@ class ReplyBarriers {
   void ConfirmRounds(uint64_t confirmed_round, uint64_t checked_round);
   // The log has all that it will get of the current generation.
   void EndGeneration();
-  void EndEpoch();
+  // Replicas may have the generation's batches through `speculative_end`, even beyond the log.
+  void EndEpoch(LogAddress speculative_end = {});
 
   WriterGeneration generation() const {
     return static_cast<WriterGeneration>(generation_ends_.size());
@@ -112,6 +113,7 @@ class ReplyBarriers {
   struct GenerationEnd {
     LogAddress address;
     uint64_t checked_round = 0;
+    bool is_speculative = false;  // `address` is beyond the log.
   };
 
   // GetState without the condition on the time.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/units.h"
 
@@ -12,6 +13,13 @@ struct ClockCheckStatus {
   // The next two describe the oldest check that has not passed, if there is one.
   bool has_failed = false;
   MonotonicTime start_time = MonotonicTime::max();
+};
+
+// A held batch of data records. It enters the log with exactly these contents, or not in full.
+struct SpeculativeBatch {
+  uint64_t clock_round = 0;  // Of the last check that holds it.
+  UnixMillis logged_time = 0;
+  std::string_view records;  // Valid until the next suspension.
 };
 
 }  // namespace pinkv

@@ -3,12 +3,14 @@
 // still. See journal/batch-gate.md.
 //
 // Invariants:
-//   - No byte from the address of a pending check on is in the log, so no disk or peer has it.
+//   - No byte from the address of a pending check on is in the log. A replica may have such bytes,
+//     but only if it has checked their time itself. See replication/speculative_log.h.
 //   - Batches of all kinds enter the log in order, at the addresses that they were promised.
 //   - A failed check ends the writer's run, which discards everything from its address on.
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -38,6 +40,13 @@ class ClockGate {
                          RecordLifetime lifetime);
   // Passes the checks that it can, and appends the batches that they held.
   ClockCheckStatus Advance(uint64_t confirmed_round);
+  // Passes the checks through `round`, whatever has happened to their stamps since a replica
+  // checked them, and appends the batches that they held.
+  void AcceptChecks(uint64_t round);
+  // The held batch that starts at `address`, unless it has a control record, or the oldest check's
+  // stamp is not valid or precedes `min_start_time`.
+  std::optional<SpeculativeBatch> FindSpeculativeBatch(LogAddress address,
+                                                       MonotonicTime min_start_time) const;
   // Appends the transactions that precede the first check in its batch. Clear must follow.
   void AppendIndependentPrefix();
   void Clear();
@@ -58,10 +67,11 @@ class ClockGate {
   bool IsHeld(LogAddress batch_end) const {
     return !checks_.empty() && batch_end > checks_.front().address;
   }
+  void AppendUnheldBatches();
   void AppendToLog(UnixMillis logged_time, bool has_control_record, std::string_view records);
 
   StoreCore& core_;
-  uint64_t confirmed_round_ = 0;
+  uint64_t confirmed_round_ = 0;  // Or accepted.
   std::deque<Check> checks_;
   std::deque<HeldBatch> held_batches_;
 };

@@ -90,6 +90,7 @@ class LogWriter {
   ClockCheckStatus AdvanceClockChecks(uint64_t confirmed_round) {
     return clock_gate_.Advance(confirmed_round);
   }
+  void AcceptClockChecks(uint64_t round) { clock_gate_.AcceptChecks(round); }
   Result<LogAddress> AppendImportedRecords(std::string_view records, UnixMillis logged_time);
   Status CheckImportedTime(const SourceTime& source);
   Status AppendSourceTime(const SlotSet& slots, const SourceTime& source);

@@ -88,6 +88,10 @@ class ReplicatedLog : public StoreView {
   // Appends the held batches whose clock checks pass with `confirmed_round`. See clock_gate.h.
   // Requires is_writing().
   virtual ClockCheckStatus AdvanceClockChecks(uint64_t confirmed_round) = 0;
+  // See ClockGate::AcceptChecks and FindSpeculativeBatch. progress() is notified of a held batch.
+  virtual void AcceptClockChecks(uint64_t round) = 0;
+  virtual std::optional<SpeculativeBatch> FindSpeculativeBatch(
+      LogAddress address, MonotonicTime min_start_time) const = 0;
   // StopWriting, but the writes before the oldest pending clock check are appended first.
   virtual void StopWritingAtClockCheck() = 0;
   // The end of the log once the open and held batches are appended. Unless the store stops writing,

@@ -50,6 +50,11 @@ class StoreImpl final : public Store, private RetainedLog {
   ClockCheckStatus AdvanceClockChecks(uint64_t confirmed_round) override {
     return writer_.AdvanceClockChecks(confirmed_round);
   }
+  void AcceptClockChecks(uint64_t round) override { writer_.AcceptClockChecks(round); }
+  std::optional<SpeculativeBatch> FindSpeculativeBatch(
+      LogAddress address, MonotonicTime min_start_time) const override {
+    return writer_.clock_gate().FindSpeculativeBatch(address, min_start_time);
+  }
   void StopWritingAtClockCheck() override;
   LogAddress GetPendingEnd() const override { return writer_.GetPendingEnd(); }
   std::optional<LogAddress> RefreshLoggedTime() override;
