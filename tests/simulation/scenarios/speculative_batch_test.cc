@@ -53,6 +53,11 @@ class SpeculativeBatchScenario : public StoppedClockScenario {
   void BlockAcknowledgements() {
     for (const SimulatedNode* node : replicas_) network().BlockLink(node->name(), primary_.name());
   }
+  void ResetConnections() {
+    for (const SimulatedNode* node : replicas_) {
+      network().ResetConnections(primary_.name(), node->name());
+    }
+  }
   // Afterwards the primary's time is 10 s behind, and nothing has told it so.
   void PausePrimary() {
     primary_.machine().Pause(/*stop_clock=*/true);
@@ -76,11 +81,13 @@ class SpeculativeBatchScenario : public StoppedClockScenario {
     clock.Confirm(correction_ms - 600);
     clock.Confirm(correction_ms);
   }
+  // The blocked acknowledgements are lost, so only the next epoch's log shows what was accepted.
   void ElectReplica() {
     metadata().SetAvailable(true);
     metadata().SetReachable(primary_.machine(), false);
     for (const SimulatedNode* node : replicas_) network().BlockLink(primary_.name(), node->name());
     WaitUntil("the role has moved", [&] { return &GetPrimary() != &primary_; });
+    ResetConnections();
   }
   void ExpectOnAllCopies(const std::vector<std::string>& command, const std::string& reply) {
     for (SimulatedNode& node : nodes()) {
@@ -199,11 +206,7 @@ TEST(SpeculativeBatchScenario, AcceptedBatchIsLoggedAlthoughItsStampHasBecomeInv
     EXPECT_EQ(scenario.GetLogEnd(scenario.replica(0)), scenario.GetLogEnd(scenario.replica(1)));
     EXPECT_LT(scenario.GetLogEnd(scenario.replica(0)),
               scenario.GetStore(scenario.primary()).GetPendingEnd());
-    for (const size_t index : {0, 1}) {
-      if (!resets_connections) break;
-      scenario.network().ResetConnections(scenario.primary().name(),
-                                          scenario.replica(index).name());
-    }
+    if (resets_connections) scenario.ResetConnections();
     scenario.network().HealLinks();
     EXPECT_THAT(scenario.WaitForReplies(*socket, 1), ElementsAre(kIsOk));
     EXPECT_THAT(scenario.WaitForReplies(*unsent, 1), ElementsAre(kIsOk));
