@@ -67,6 +67,9 @@ class PeerReadChannel {
     return std::max(load_.utilization, load_.reads_per_second / cap);
   }
   size_t pending_count() const { return pending_.size(); }
+  Duration GetLatency() const {
+    return runtime_.Now() - reply_time_ < kLatencyLifetime ? latency_ : Duration{};
+  }
 
   void QueueRead(const RecordAddress& record, std::shared_ptr<PeerRead> read) {
     pending_[next_id_] = {std::move(read), runtime_.Now()};
@@ -84,10 +87,6 @@ class PeerReadChannel {
       read->changed.NotifyAll();
     }
   };
-
-  Duration GetLatency() const {
-    return runtime_.Now() - reply_time_ < kLatencyLifetime ? latency_ : Duration{};
-  }
 
   Task<> Run() {
     while (true) {
@@ -181,6 +180,9 @@ class PeerReadClient final : public PeerValueSource {
     if (channel == nullptr) return std::nullopt;
     const Result<RecordAddress> record = records_.LocateRecord(slot, digest);
     if (!record) return std::nullopt;
+    if (reason == Reason::kNewRead) {
+      context_.store.commit_group().RecordPeerRead(channel->GetLatency());
+    }
     context_.runtime.ReachProbe(reason == Reason::kNewRead ? "peer_read.spilled"
                                                            : "peer_read.hedged");
     channel->QueueRead(*record, read);

@@ -32,6 +32,9 @@ class CommitGroup {
   void RecordArrival(Client& client);
   // Called when those requests have executed.
   void RecordCompletion(Client& client);
+  // Called when another copy is asked for a value. A tick's group does not wait for one that takes
+  // half of the interval.
+  void RecordPeerRead(Duration expected_latency);
   // Opens a group unless one is open. The awaiter resumes when it ends, at the end of a turn.
   [[nodiscard]] Waiter WaitForEnd();
 
@@ -39,6 +42,8 @@ class CommitGroup {
   Task<> Run();
   bool IsTicking() const;
   Task<> WaitForTickRequests();
+  // The executing clients, without those that wait for a slow peer read.
+  size_t CountAwaitedClients() const;
   Task<> WaitForMoreClients(MonotonicTime deadline);
   // True if so many of the active clients wait that few requests can still arrive.
   bool HasEnoughClients() const;
@@ -65,6 +70,7 @@ class CommitGroup {
   MonotonicTime tick_time_;
   size_t tick_client_count_ = 0;
   size_t executing_client_count_ = 0;
+  double peer_read_client_count_ = 0;  // An estimate, because a read does not name its client.
   // The tick during which the previous group ended.
   MonotonicTime ended_tick_time_;
 

@@ -72,6 +72,11 @@ class TickedCommitGroupTest : public CommitGroupTest {
     scope.Spawn(ExecuteRequest(time, clients.at(client), read_latency));
   }
 
+  // The same for a value that another copy reads.
+  void AddPeerRead(Duration time, size_t client, Duration read_latency) {
+    scope.Spawn(ExecuteRequest(time, clients.at(client), read_latency, /*is_peer_read=*/true));
+  }
+
   std::vector<int64_t> RunGroups() {
     simulation.RunFor(8ms);
     EXPECT_TRUE(tick_.is_active());
@@ -87,10 +92,12 @@ class TickedCommitGroupTest : public CommitGroupTest {
     }
   }
 
-  Task<> ExecuteRequest(Duration time, CommitGroup::Client& client, Duration read_latency) {
+  Task<> ExecuteRequest(Duration time, CommitGroup::Client& client, Duration read_latency,
+                        bool is_peer_read = false) {
     co_await machine.SleepUntil(start_time + time);
     co_await machine.WaitForWokenTasks();
     group->RecordArrival(client);
+    if (is_peer_read) group->RecordPeerRead(read_latency);
     if (read_latency > 0s) co_await machine.SleepUntil(start_time + time + read_latency);
     group->RecordCompletion(client);
     co_await WaitForGroup();
@@ -112,6 +119,21 @@ TEST_F(TickedCommitGroupTest, SlowReadDelaysOnlyItsOwnTickAndJoinsALaterGroup) {
   AddRequest(0ms, 1, 3ms);
   AddRequest(2ms, 0, 0us);
   EXPECT_THAT(RunGroups(), ElementsAre(1200, 2000, 4000));
+}
+
+TEST_F(TickedCommitGroupTest, GroupWaitsForLocalReadsButNotForASlowPeerRead) {
+  AddRequest(0ms, 0, 0us);
+  AddRequest(0ms, 1, 300us);
+  AddPeerRead(0ms, 2, 1500us);
+  AddRequest(2ms, 0, 0us);
+  AddRequest(2ms, 1, 500us);
+  EXPECT_THAT(RunGroups(), ElementsAre(300, 2500));
+}
+
+TEST_F(TickedCommitGroupTest, GroupWaitsForAFastPeerRead) {
+  AddRequest(0ms, 0, 0us);
+  AddPeerRead(0ms, 1, 600us);
+  EXPECT_THAT(RunGroups(), ElementsAre(600));
 }
 
 TEST_F(TickedCommitGroupTest, GroupWaitsLongerWhileReadsKeepCompleting) {
