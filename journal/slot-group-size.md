@@ -41,11 +41,11 @@ suits a shard that writes twice as fast as its sync, and the mean shard writes a
 | The receiver compares the bytes that it got with the bytes that the shard logged | Chosen. It needs no message, and gives each source a size of its own. |
 
 The next group may last until the shard has logged a quarter of the cap, and may be four times the
-previous one. Revocations still halve an upper bound. The largest group is now an eighth of the
+previous one. Revocations still halve an upper bound. The largest group became an eighth of the
 shard if that exceeds 64 segments. That is the trade-off: a source that dies for good costs up to
 25 GB of a 200 GB sync instead of 4 GiB. A source that comes back still resumes by chunk. The full
-shard should take about 10 groups with parts of 5 MB, which is **not measured**. The main job keeps
-its 4 groups, because 64 segments bound them.
+shard took about 10 groups with parts of 5 MB (calculated). The main job kept its 4 groups, because
+64 segments bound them. A planned move now has [a higher limit](#a-planned-move-takes-halves).
 
 **A power loss costs a 64th of the sync, not of each group.** Each group synced its files and
 rewrote the staging table at every 64th of its own size, which is every second file of a 41 MB group.
@@ -68,18 +68,126 @@ except that A's ran minutes apart.
 | | D | 9 | 1 | 126 | 3.3 | 4.5 | 2.2 |
 | Whole shard, with a cap of its size | D | 1 | 0 | 131 | 1.3 | 1.9 | 1.5 |
 
+## Making groups cheap
+
+In 0.5 the main job's receiver still took 0.30 cores, and 0.19 with a single group. One group for
+every shard that fits the cap would gain a full-size shard nothing, and a dead source would again
+cost [the whole sync](bug-324-sync-waits-for-a-dead-source.md).
+
+Unless noted, the figures are from a machine with a load of 30 to 70 on 32 cores, on which one binary
+varied by up to 1.7 times between runs. One loaded cluster with the settings of `bench/moving-shard`
+held 600 to 650 MB of values, which is 1.2 to 1.4 GB of files, at 30,000 requests/s. Its nodes restarted
+with each binary, so a source often had the parts of an earlier sync.
+
+| The receiver's profile, CPU ms; one run each | Before: 4 groups | Before: 1 group | Before: 11 groups | Now: 2 groups | Now: 8 groups |
+| --- | --- | --- | --- | --- | --- |
+| Creating files | 448 | 61 | 506 | 56 | 100 |
+| Syncing files | 176 | 113 | 154 | 104 | 210 |
+| Compaction, without its kernel time | 222 | 0 | 138 | 4 | 78 |
+| Verifying chunks, which shows the machine's speed | 79 | 79 | 51 | 63 | 61 |
+| All | 4,160 | 2,699 | 3,724 | 2,138 | 3,129 |
+
+### Parts are not merged
+
+A part has the sections of its whole file, so merging parts saves only files. A segment that spans an
+eighth of the shard's slots now counts as an eighth of a file of eight times its size. A copy thus
+tolerates the parts of whatever its source tolerated. Garbage still compacts them later, and takes the
+files with the most garbage first, which a merge does not.
+
+| Own gain | Before | After |
+| --- | --- | --- |
+| Simulator, 8 MB in 8 groups: the receiver's disk writes; its files | 18.6 MB; 50 | 13.0 MB; 123 |
+| 8 to 11 groups: its disk writes per byte of files | 1.18 to 1.52 | 1.15 to 1.24 |
+| 8 groups, alternating: its CPU seconds, with the larger index ranges below | 5.53; 3.76; 3.79 | 2.97; 3.58; 3.86 |
+
+The gain is large when the source has whole files, as in the first pair, and absent when its files
+are narrow already, so that few groups cut them. The main job's parts were mostly too large to merge.
+A full-size shard's parts of 5 MB are all below the limit of 16 MiB, so its receiver rewrote nearly
+everything, on the disk that limits a repair (reasoned).
+
+**The cost** is up to 32,768 files instead of about 5,000, until compaction has replaced them. Each
+takes about three reads at a restart. Above that number, parts are merged as before. The source reports the
+largest number of files that span one slot instead of all files, or the parts would enlarge the smallest
+group of the next sync.
+
+**A wrong first version** gave every narrow segment the weight of at least a sixteenth. Daily imports
+of one slot then left 503 files instead of 150, which `AgingTest` showed. A part must now span a sixteenth
+of the slots that have keys.
+
+### A planned move takes halves
+
+A planned move keeps three copies, so a lost source costs only time. Its groups may now grow to half
+of the shard, as far as the write rate allows. If all files fit half of the cap, no rate can revoke the
+lease for them, and the first group has that size too. A repair keeps its eighth, and a planned move
+that loses a voter continues in such groups.
+
+| GiB per group of a shard of 192 GiB, from the planner | Before | Now |
+| --- | --- | --- |
+| The cap is twice the shard | 4, 16, then 24 | 96, 96 |
+| A cap of 10 GiB and 2 MiB/s of log, or 200 GiB and 25 MiB/s | The same | 4, 16, 64, 107 |
+| A cap of 10 GiB and 25 MiB/s | 4, then 15 | The same |
+
+| The receiver's CPU seconds, alternating, with the parts above | Before | Now |
+| --- | --- | --- |
+| Default settings: 4 groups, now 2 | 3.97; 3.60; 2.91 | 2.81; 2.56; 3.79 |
+| `lease-cap` of 48 MiB: 5 groups, then 3, in the first pair | 2.87; 2.39; 2.80 | 2.24; 2.70; 2.49 |
+
+In the run with 3.79 the receiver wrote 190 MB more, presumably to compact garbage.
+
+**The cost:** a source that dies for good costs a planned move up to half of the shard instead of an
+eighth. Unless its node is drained, the sync first waits half of that group's time for it, which is up to
+6 minutes at full size instead of 1.5. The shard has two copies meanwhile, but for less time than a new
+repair would take. The last group's index is loaded, and its log replayed, after the last byte. That should
+lengthen a full-size move by 5 to 10% if the disk is not its limit (estimated).
+
+### Index ranges of the whole shard
+
+The loader divided each group into 32 slot ranges, and each range reads every file. A seeding copy now
+uses the range size of a restart with all groups so far, which bounds its memory in the same way. Ten
+equal groups take 94 ranges instead of 320, and two take 48 instead of 64 (calculated). A unit test
+with a group of an eighth, where the smallest range of 1 MiB limits the gain, has 6,848 reads instead of 8,560.
+
+### A block group per copy
+
+Creating a file took up to 0.5 ms, three quarters of it in `recently_deleted`. Without a journal, ext4
+passes over each inode of the block group that was freed in the last minutes, and all copies on the
+file system shared one group. The node now sets the `T` attribute on its data directory, so that
+ext4 spreads the copies. With 8 groups, creating files fell from 354 and 504 ms to 100.
+
+**This is a gain only on ext4 without a journal,** and mostly where several nodes share it and take
+checkpoints every fraction of a second, as in the benchmarks. A production node will hardly notice it.
+
+### Not built
+
+| Option | Result |
+| --- | --- |
+| One lease and whole files, downloaded in bands of slots. A failure turns the finished prefix of each file into a group. | Bounds the loss at any size, with the cost of a single group, which is within the noise of two. But the lease could release no file before its end, every file would be partial after a restart, and it needs a new request. |
+| One physical file per group | Changes the manifest, the collector, the scrubber and salvage, to save about a twentieth of the receiver |
+| No compaction on a seeding copy | Only moves the work to after the sync |
+| Installing the first half late, and updating both by newer files | The [updates](file-shipping.md) gain 1 to 4% for a whole sync, and no index would load during the download |
+| Fewer writes of the download table | It is written 64 times plus four times a second. A power loss in a short transfer would cost more than the 5% that `RestartTest` permits. |
+| Faster directories | Decoding takes 5.5 ns per section, encoding 6.5, and iterating 6.2. A reader in registers gained nothing repeatable. All of it is 3% of the receiver and 1% of the source. |
+| `vmsplice` | A probe with direct reads and writes, in s/GB for sender and receiver: copying 0.38 to 0.46 and 0.19 to 0.24; `vmsplice` 0.28 to 0.32 and 0.20 to 0.26; `splice` from the file 0.51 to 0.62 and 0.32 to 0.42. That is 0.02 cores per sender, for [credits in the protocol](bulk-path.md#not-built). |
+
 ## What remains
 
-With 9 groups the receiver still takes 2.4 times the CPU time of the whole-shard sync. Creating,
-allocating and syncing files is now under a tenth of its profile. Merging the parts is about a fifth,
-and wakeups are a seventh.
+The floors of 0.10 cores for the receiver and 0.15 for the source are missed. With two groups, in one
+profile of each:
 
-- **One physical file per group** is not built. It would save only that tenth, because compaction
-  merges small segments wherever they are stored. Tolerating the parts until garbage makes them
-  worth a compaction would save more, at the price of ten times the files in each manifest.
+| Share of the CPU time | Receiver | Source |
+| --- | --- | --- |
+| `recv` and `send`, over half of it copying and clearing pages | 16% | 27% |
+| Files and disk | 20% | 14% |
+| Wakeups, the loop and `malloc` | 30% | 32% |
+| Loading the index, and page faults | 14% | |
+| The log: applying, flushing, merging and checkpoints | 10% | 23% |
+| Checksums, directories and the transfer's own code | 10% | 3% |
+
+With their disk operations, the sockets take 1.5 times the probe's time on the source, and twice on the receiver. No function of pinkv has over 4%. **A migration** has
+three such receivers, two of which also send, and its source shard has no idle replica. Its profile is
+equally flat, and only the parts and the block groups apply to it.
+
 - **A lease can be revoked within its first second,** whatever its group's size is. Compaction catches
   up on the garbage that the previous lease deferred, and replaces files of the checkpoint that the
   new one pins. That halves the group for nothing. Halving only if the shard has logged much during
   the attempt would avoid it, but pacing relies on reaching the smallest group.
-- **The last group's log is replayed after its download.** Smaller groups at the end would shorten
-  that, which is under 1% of a sync at the mean load.

@@ -252,6 +252,26 @@ TEST(SlotSyncScenario, PlannedMoveTakesFewerGroupsThanARepair) {
   }
 }
 
+TEST(SlotSyncScenario, PlannedMoveKeepsItsFirstHalfIfItsSourceDies) {
+  ClusterOptions options = MakeOptions();
+  options.node.sync_group_bytes = 0;
+  options.node.segment_size_bytes = 64 * kKiB;
+  GroupSync scenario("dead source in the second half", options);
+  for (uint64_t index = kKeyCount; index < 2 * kKeyCount; ++index) scenario.WriteValue(index);
+  scenario.RunFor(3s);
+  scenario.ReplaceReplica();
+  scenario.OverwriteUntil([&] { return scenario.GetProbeCount("sync.group_published") > 0; }, 1s);
+  scenario.RunFor(4s);
+  ASSERT_EQ(scenario.GetProbeCount("sync.group_installed"), 1);
+  scenario.remaining->Crash();
+  const uint64_t start_bytes = scenario.SumSentBytes();
+  scenario.OverwriteUntil([&] { return scenario.IsInstalled(); }, 1s);
+  // The shard has twice kDataBytes, and its second half now takes the groups of a repair.
+  EXPECT_LT(scenario.SumSentBytes() - start_bytes, kDataBytes / 2 * 3);
+  EXPECT_EQ(scenario.GetProbeCount("sync.group_installed"), 3);
+  scenario.HealAndCheckConvergence();
+}
+
 TEST(SlotSyncScenario, RevocationsHalveAGroupThatDoesNotFitTheCap) {
   ClusterOptions options = MakeOptions();
   options.node.sync_group_bytes = 2 * kDataBytes;
