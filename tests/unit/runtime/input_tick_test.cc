@@ -137,7 +137,7 @@ TEST_F(InputTickTest, IntervalGrowsByHalfUnderHighLoad) {
   EXPECT_EQ(tick.interval(), kInterval);
 }
 
-TEST_F(InputTickTest, HighRequestRateDoublesTheIntervalAtALowerLoad) {
+TEST_F(InputTickTest, HighRequestRateLengthensTheIntervalAtALowerLoad) {
   const auto run_with_load = [&](double request_rate, double load) {
     tick.SetThreadLoad(load, /*uses_io_threads=*/false);
     RunOpenLoop(1s, request_rate);
@@ -145,14 +145,16 @@ TEST_F(InputTickTest, HighRequestRateDoublesTheIntervalAtALowerLoad) {
   };
   EXPECT_EQ(run_with_load(19'000, 0.7), kInterval);
   EXPECT_EQ(run_with_load(45'000, 0.5), kInterval);
-  EXPECT_EQ(run_with_load(45'000, 0.6), 2 * kInterval);
-  EXPECT_EQ(run_with_load(45'000, 0.45), 2 * kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.6), 3ms);
+  EXPECT_EQ(run_with_load(45'000, 0.45), 3ms);
   EXPECT_EQ(run_with_load(45'000, 0.35), kInterval);
-  EXPECT_EQ(run_with_load(45'000, 0.6), 2 * kInterval);
+  EXPECT_EQ(run_with_load(45'000, 0.6), 3ms);
   EXPECT_EQ(run_with_load(19'000, 0.6), kInterval);
+  EXPECT_EQ(run_with_load(65'000, 0.9), 3ms);
+  EXPECT_EQ(run_with_load(65'000, 0.97), 4ms);
 }
 
-TEST_F(InputTickTest, ClosedLoopsKeepTheirRateAtALoadThatDoublesTheInterval) {
+TEST_F(InputTickTest, ClosedLoopsKeepTheirRateAtALoadThatLengthensTheInterval) {
   tick.SetThreadLoad(0.7, /*uses_io_threads=*/false);
   for (const auto [client_count, latency] :
        {std::pair{50, 1000us}, {128, 1900us}, {128, 3000us}, {512, 5000us}}) {

@@ -72,10 +72,12 @@ TEST(IoOffloadTest, TickingThreadKeepsItsSendsUpToAHigherLoad) {
 TEST(IoOffloadTest, TickingThreadKeepsItsReadsUpToAHigherLoad) {
   Thread thread(4);
   thread.is_ticking = true;
-  thread.RunFor(1s, 740us);
+  thread.RunFor(1s, 760us);
   EXPECT_FALSE(thread.offload.offloads_reads());
-  thread.RunFor(1s, 780us);
+  thread.RunFor(50ms, 1ms);
   EXPECT_TRUE(thread.offload.offloads_reads());
+  thread.RunFor(1s, 660us, 0, /*offloaded_reads_per_ms=*/20);
+  EXPECT_FALSE(thread.offload.offloads_reads());
 }
 
 TEST(IoOffloadTest, NeedsASpareCoreForEachBusyThread) {
