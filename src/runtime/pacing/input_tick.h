@@ -84,6 +84,7 @@ class InputTick {
 
   MonotonicTime window_start_;
   uint64_t window_request_count_ = 0;
+  uint64_t earlier_request_count_ = 0;  // The part of that count from before `last_time_`.
   uint64_t window_late_tick_count_ = 0;
   Window previous_window_;
   // A trial runs one window in the opposite mode of `previous_window_`.

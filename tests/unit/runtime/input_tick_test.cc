@@ -164,6 +164,19 @@ TEST_F(InputTickTest, ClosedLoopsKeepTheirRateAtALoadThatLengthensTheInterval) {
   }
 }
 
+// A window has only three or four of their cycles.
+TEST_F(InputTickTest, ClosedLoopsWithLongCyclesKeepTheirRate) {
+  constexpr int kClientCount = 512;
+  for (const double load : {0.0, 0.7, 0.96}) {
+    tick.SetThreadLoad(load, /*uses_io_threads=*/false);
+    for (const Duration latency : {6750us, 7250us}) {
+      EXPECT_GT(RunClosedLoop(30s, kClientCount, latency).request_rate,
+                0.98 * kClientCount * (1.0s / latency))
+          << "load " << load << ", " << latency / 1us << " us";
+    }
+  }
+}
+
 TEST_F(InputTickTest, ZeroIntervalDisablesIt) {
   tick = InputTick(0s);
   EXPECT_EQ(RunOpenLoop(1s, 100'000).active_fraction, 0);
