@@ -61,13 +61,15 @@ Task<Status> TransactionTable::WaitForAdmission(TransactionEntry& entry) {
 
 bool TransactionTable::TryAddKey(TransactionEntry& entry, const KeyDigest& digest) {
   LockSuspendedTransaction();
+  if (!entry.lock) RequestLock(entry);
   if (entry.lock->covers_slot()) return true;
   const Key key{.digest = digest};
   const LockMode mode = entry.lock->mode();
   AddedKeys& added = entry.IndexKeys();
   added.keys.push_back(key);
   entry.keys = added.keys;
-  if (CoversSlot(added.keys) || !locks_.IsKeyAvailable(entry.slot, key, mode)) {
+  if (CoversSlot(added.keys) || !entry.lock->is_granted() ||
+      !locks_.IsKeyAvailable(entry.slot, key, mode)) {
     added.lacks_lock = entry.is_aborted = true;
     return false;
   }

@@ -2,7 +2,8 @@
 //
 // Locks are lazy. Only one task runs at a time, so when any other code finds a transaction in the
 // table, that transaction has suspended. Its locks are taken at that moment, before anything can
-// conflict with it. Invariant: every running transaction but the newest has its locks.
+// conflict with it. Invariant: every running transaction but the newest has its locks. A read-only
+// one without keys, such as a prefetch, needs none, unless it is a script or adds a key.
 #pragma once
 
 #include <span>
@@ -68,7 +69,12 @@ class TransactionTable {
                                                                    : LockMode::kShared;
   }
   void LockSuspendedTransaction() {
-    if (!running_.empty() && !running_.back().lock) RequestLock(running_.back());
+    if (running_.empty()) return;
+    TransactionEntry& entry = running_.back();
+    if (entry.lock) return;
+    if (!entry.keys.empty() || entry.mode != TransactionMode::kReadOnly || entry.script) {
+      RequestLock(entry);
+    }
   }
   void RequestLock(TransactionEntry& entry);
   void RecordUsedKeys(const TransactionEntry& entry);
