@@ -72,6 +72,7 @@ uint64_t SlotLoadMeter::EndInterval(Duration length, Duration yielded_time, doub
         usage.request_equivalents + running_share * usage.suspended_time / kCpuTimePerRequest;
     loads.push_back({{slot}, static_cast<float>(equivalents * demand_ratio * 1s / length)});
   }
+  usages_.reserve(loads.size());
   std::ranges::sort(loads, {}, &IntervalLoad::slot);
   double total_load = 0;
   for (const IntervalLoad& entry : loads) total_load += entry.load;

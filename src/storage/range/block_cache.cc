@@ -12,6 +12,7 @@ constexpr size_t kFrameBytes = kTargetBlockBytes + kCacheLineBytes;
 constexpr size_t kFramesPerPage = kHugePageBytes / kFrameBytes;
 // A smaller cache stays on the heap, so that its last huge page cannot dominate its size.
 constexpr size_t kMinUsedBytesForFrames = 4 * kHugePageBytes;
+constexpr size_t kMaxSpareBytes = kCacheLineBytes;
 
 }  // namespace
 
@@ -38,8 +39,20 @@ void BlockCache::Insert(Handle& handle, std::string_view bytes) {
   const size_t size = sizeof(Header) + bytes.size();
   const bool is_frame =
       used_bytes_ >= kMinUsedBytesForFrames && size <= kFrameBytes && size >= kFrameBytes * 7 / 8;
-  const size_t allocation_size = is_frame ? kFrameBytes : size;
-  void* memory = EvictFor(allocation_size, /*needs_frame=*/is_frame);
+  size_t allocation_size = is_frame ? kFrameBytes : size;
+  void* memory = nullptr;
+  // A full cache on the heap passes its next victim's memory on, if that is about as large.
+  if (!is_frame && !clock_.empty() && used_bytes_ + size > capacity_bytes_) {
+    Header& victim = clock_.front();
+    if (!victim.is_frame && victim.pin_count == 0 && victim.use_count <= 0 &&
+        victim.allocation_size >= size && victim.allocation_size <= size + kMaxSpareBytes) {
+      allocation_size = victim.allocation_size;
+      victim.handle->header_ = nullptr;
+      Unlink(victim);
+      memory = &victim;
+    }
+  }
+  if (void* frame = EvictFor(allocation_size, /*needs_frame=*/is_frame)) memory = frame;
   if (memory == nullptr) memory = is_frame ? AllocateFrame() : ::operator new(allocation_size);
   auto* header = new (memory) Header;
   header->is_frame = is_frame;
