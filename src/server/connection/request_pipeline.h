@@ -40,6 +40,9 @@ class RequestPipeline final : public RequestScheduler::Entry,
   bool needs_data() const { return needs_data_; }
   // Returns false if ExecuteBatch is next, because the batch needs no disk read.
   bool StartLoads() { return needs_data_ && StartNextLoads(requests()); }
+  // Each reads what the previous one has prefetched for ExecuteBatch.
+  void PrefetchSession() const;
+  void PrefetchBuffers() const;
   // Step::kExecute. Returns false if the batch has to wait.
   bool ExecuteBatch();
 

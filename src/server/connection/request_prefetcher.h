@@ -21,6 +21,8 @@ class RequestPrefetcher {
 
   // The arguments of `requests` stay valid until Flush.
   void AddRequests(const RequestList& requests);
+  // The same for only their keys and names, whose earlier prefetch may have been evicted.
+  void AddKeys(const RequestList& requests);
   void Flush();
 
  private:

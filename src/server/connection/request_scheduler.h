@@ -88,12 +88,16 @@ class RequestScheduler {
   Task<> RunTimeSlice();
   // Returns false if no socket was readable.
   bool ReceiveInput();
+  // True if a batch has recently started a disk read.
+  bool ExpectsReads() const;
   // Returns whether it has started a disk read.
   bool PrepareBatches();
   // Fills `parsed_pipelines_`, and prefetches their data. Returns the work, counted in requests.
   size_t ParseGroup();
   // Empties `parsed_pipelines_`. Returns whether it has started a disk read.
   bool StartLoads();
+  // Overlaps the cache misses of the first executable batches. Returns their number.
+  size_t PrefetchExecutableBatches();
   // Returns false if the time slice is over, or no work is left.
   bool ExecuteBatches();
 

@@ -35,6 +35,7 @@ class LogWriter {
 
   const ClockGate& clock_gate() const { return clock_gate_; }
   Overlay& overlay() { return overlay_; }
+  const Overlay& overlay() const { return overlay_; }
   // The state of a key, expired or not, including the overlay.
   std::optional<KeyInfo> FindNewestState(SlotId slot, const KeyDigest& digest) const;
   // The time that a new transaction sees. On a replica it is the logged time.

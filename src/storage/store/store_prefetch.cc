@@ -5,7 +5,12 @@
 namespace pinkv {
 
 void StoreImpl::PrefetchKeys(std::span<const KeyLookup> lookups) const {
-  if (core_.IsReadable()) core_.keys->Prefetch(lookups);
+  if (!core_.IsReadable()) return;
+  for (const KeyLookup& lookup : lookups) {
+    core_.keys->PrefetchSlot(lookup.slot);
+    writer_.overlay().Prefetch(lookup.digest);
+  }
+  core_.keys->Prefetch(lookups);
 }
 
 bool StoreImpl::StartValueLoad(const KeyLookup& lookup, ValueLoadListener& listener, uint64_t tag) {
