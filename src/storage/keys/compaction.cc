@@ -1,5 +1,7 @@
 #include "storage/keys/compaction.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -14,7 +16,8 @@
 namespace pinkv {
 namespace {
 
-constexpr ptrdiff_t kPrefetchedIndexBytes = 2 * kCacheLineBytes;
+constexpr uint64_t kMaxPrefetchedIndexBytes = 8 * kCacheLineBytes;
+constexpr size_t kIndexPrefetchDistance = 4;  // In sections of one input.
 
 // The read buffers of all inputs and workers share this fraction of a flush buffer, because the
 // caches have to leave their peak free. See journal/memory-overhead.md.
@@ -30,9 +33,30 @@ struct Compaction::Input {
     return remaining_sections.empty() ? kSlotCount : remaining_sections.first->slot.value;
   }
 
+  // The disk has written the indexes to memory, where each would be a cache miss.
+  void PrefetchNextIndexes() {
+    if (prefetched_count == 0) prefetched_end = remaining_sections.first;
+    for (; prefetched_count < kIndexPrefetchDistance && prefetched_end != remaining_sections.limit;
+         ++prefetched_count, ++prefetched_end) {
+      const auto index = reader.FindBufferedBytes(prefetched_end->offset + prefetched_end->tag,
+                                                  prefetched_end->GetIndexSize());
+      if (!index) return;
+      const uint64_t size = std::min(index->size(), kMaxPrefetchedIndexBytes) + kCacheLineBytes - 1;
+      PrefetchMemory(index->data(), 0, static_cast<ptrdiff_t>(size));
+    }
+  }
+  Section TakeSection() {
+    if (prefetched_count > 0) --prefetched_count;
+    const Section section = *remaining_sections.first++;
+    PrefetchNextIndexes();
+    return section;
+  }
+
   SegmentHandle segment;
   ValueSegmentReader reader;
   SectionRange remaining_sections;
+  size_t prefetched_count = 0;  // Of the first remaining sections.
+  SectionIterator prefetched_end{};
 };
 
 // No other task closes a listed segment while a compaction runs.
@@ -149,8 +173,7 @@ Task<Status> Compaction::CopySlots(std::span<const SegmentHandle> segments, Slot
     input.reader.LimitReadAhead(std::max(buffer_bytes / segments.size(), kMinReadBufferBytes));
   }
   for (size_t section_count = 1; Input* input = worker.FindNextInput(); ++section_count) {
-    const Section section = *input->remaining_sections.first;
-    ++input->remaining_sections.first;
+    const Section section = input->TakeSection();
     if (section_count % kEntriesPerStep == 0) co_await space_.context().runtime.Yield();
     if (space_.segments()[input->segment].content.dropped_slots.Contains(section.slot)) continue;
     if (!AddBufferedSection(worker, *input, section)) {
@@ -193,13 +216,7 @@ Task<Status> Compaction::ReadSection(Worker& worker, Input& input, const Section
     CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
   }
   CO_RETURN_IF_ERROR(co_await ProcessCandidates(worker));
-  // The disk has written the later indexes to memory, where each would be a cache miss.
-  for (const Section& later : input.remaining_sections) {
-    const auto index =
-        input.reader.FindBufferedBytes(later.offset + later.tag, later.GetIndexSize());
-    if (!index) break;
-    PrefetchMemory(index->data(), 0, kPrefetchedIndexBytes);
-  }
+  input.PrefetchNextIndexes();
   co_return Status{};
 }
 
@@ -216,7 +233,7 @@ Task<Result<bool>> Compaction::LoadIndex(Worker& worker, Input& input, const Sec
 
 Task<Status> Compaction::ProcessCandidates(Worker& worker) {
   const StorageContext& context = space_.context();
-  std::vector<KeyLookup> lookups;
+  boost::container::static_vector<KeyLookup, kLookupsPerBatch> lookups;
   for (std::span<Item> remaining = worker.candidates; !remaining.empty();) {
     const std::span<Item> batch = remaining.first(std::min(remaining.size(), kLookupsPerBatch));
     remaining = remaining.subspan(batch.size());

@@ -10,6 +10,8 @@
 
 namespace pinkv {
 
+constexpr ptrdiff_t kLogPrefetchDistanceBytes = 2 * kKiB;
+
 LogFlusher::LogFlusher(KeySpace& space, RecordLog& log, LogAddress cut)
     : space_(space),
       log_(log),
@@ -125,8 +127,13 @@ Result<std::optional<LogFlusher::ScanPosition>> LogFlusher::BufferRecords(
         if (!records.ok()) {
           return MakeError(ErrorCode::kMalformed, "malformed record at log address {}", address);
         }
-        if (!needed.Contains(address)) continue;
         encoded.remove_suffix(records.remaining().size());
+        // Each record locates the next one, and another core has written them.
+        const auto size = static_cast<ptrdiff_t>(encoded.size());
+        PrefetchMemory(encoded.end(),
+                       kLogPrefetchDistanceBytes - std::min(size, kLogPrefetchDistanceBytes),
+                       kLogPrefetchDistanceBytes);
+        if (!needed.Contains(address)) continue;
         BufferRecord(record, encoded, address, buffer);
         if (buffer.IsFull()) return ScanPosition{address + encoded.size(), batch.address};
       }

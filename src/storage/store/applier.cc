@@ -19,6 +19,8 @@ constexpr size_t kMaxSmallBatchBytes = 96 * kKiB;
 constexpr Duration kOverloadPollInterval = 1ms;
 // How long running reads may keep a replica from applying its log.
 constexpr Duration kBlockingReadTimeout = 100ms;
+// About one window of small records.
+constexpr size_t kPrefetchedRecordBytes = 8 * kKiB;
 
 void PrefetchMemberWrite(RangeIndex& ranges, const Record& record) {
   if (const auto* field = std::get_if<FieldRecord>(&record)) {
@@ -267,6 +269,10 @@ size_t Applier::ApplyRecords() {
   // A record that stops the store also clears the overlay, which has the known digests.
   while (!core_.failure && !current.unapplied_records.empty() &&
          (!is_large || cost < kStepRecordCount)) {
+    // Each record locates the next one, so their cache misses would not overlap by themselves.
+    const std::string_view records = current.unapplied_records;
+    PrefetchMemory(records.data(), 0,
+                   static_cast<ptrdiff_t>(std::min(records.size(), kPrefetchedRecordBytes)));
     size_t window_size = 0;
     lookups_.clear();
     for (; window_size < window_.size() && !current.unapplied_records.empty(); ++window_size) {
