@@ -26,12 +26,60 @@ direction of the node has a controller, which pools those of all streams.
 | The congested rate from the queue's slope | The first overshoot is corrected in one step |
 | No decrease until the messages of the last one have passed | With a fixed single window, the start decreased twice, and the simulated link was 81% full in its second second |
 | Doubling in 200 ms, far from the congested rate | An earlier quick start had failed with windows of 100 ms. With 20 ms, the simulated queue stays below 25 ms. |
-| No probe | The base is the minimum of a minute, and each decrease empties the queue |
+| No probe for the base | It is the minimum of a minute, and each decrease empties the queue |
 | The target rises with the delay without transfers, by 6 ms at most | A machine that is short of CPU delays most messages |
 | A repair's floor yields at a standing queue of 4 ms, not 15 | The receive windows keep the queue near 14 ms, so it never yielded. A node that received two repairs had a round trip of 10.7 ms and a write p50 of 52 ms. |
 
+## Delays that the transfer does not cause
+
+A busy hypervisor delays every message for hundreds of milliseconds, so the octile does not filter it
+([bug 468](bug-468-latency-bursts-slow-repair.md)). Only an experiment shows whose delay it is.
+
+| Choice | Why |
+| --- | --- |
+| A probe before each decrease: the minimum rate for 20 ms plus four times the delay | A queue drains in that time, even behind full socket buffers. A burst of 200 ms ends in it once in five times. |
+| One decrease per probe, by 10% below the measured capacity | The probe has already drained the queue |
+| No probe for a delay within 1.5 times the duration and height of unrelated bursts | Six controllers that each probe every burst stop a chain. Idle nodes learn these bounds before a transfer starts. They decay in 20 s, and the duration shrinks at each congestion. |
+| A bound on the height too | With only the duration, a link with 4 MiB of buffer had a mean queue of 41 ms |
+| A delay that began with a step of 4 ms moves the congested rate down by 5% at most | Its probe may have met the end of a burst. If the capacity has really fallen, the regrowth builds a gradual queue, which is believed. |
+| After 1 s every delay is congestion | Several nodes may fill a shared link, and none alone can drain it |
+| A repair is a mode of the same controller, up to 48 MB/s: a target of 4 ms on the window's minimum, growth of at least 15% a second, and growth without sustained use | One controller's probe must stop what the other allows, as on the disk |
+
+The figures are from a fluid model: a link of 62 MB/s, of which clients take 10, a window of 1.1 MB, and
+independent noise at each controller. Cells are the share of the spare bandwidth, and the mean of the
+real queue. A repair has two controllers, and a migration's chain six. Bursts have 8 to 10 ms.
+
+| Design | Repair, quiet | Repair, bursts of 0.4 s each second | Repair, random bursts of 200 ms, a third of the time | Chain, those bursts | Repair, clients surge by 35 MB/s every 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 97%; 1.0 ms | 16% | 19% | 15% | 84%; 2.5 ms |
+| Learn bursts that outlast three decreases, and undo those | 98%; 1.1 ms | 68%; 1.1 ms | 63%; 0.7 ms | 22% | 87%; 4.0 ms |
+| Also undo after every abrupt start | 98%; 1.1 ms | 77%; 1.7 ms | 77%; 1.6 ms | 62% | 88%; 4.5 ms |
+| Also after an abrupt rise within a burst | 98%; 1.1 ms | 92%; 10.7 ms | 89%; 5.4 ms | 66% | 91%; 6.2 ms |
+| The probe, before the duration's margin, the rule for steps and a repair's faster growth | 97%; 0.6 ms | 91%; 3.1 ms | 91%; 2.7 ms | 74% | 88%; 4.5 ms |
+| **The probe** | 97%; 0.6 ms | 93%; 3.9 ms | 94%; 3.1 ms | 83% | 91%; 5.3 ms |
+
+`simulated_moves repair migration --shard-size 300MB --value-size 4000 --rate 1000` gives, with
+`--burst-percent` at 0 and 30:
+
+| Design | Repair, s | With bursts | Migration, s | With bursts | Their write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 7.5 | 38.1 | 9.1 | 75.7 | 9, 37, 15, 37 |
+| Undoing decreases | 7.5 | 11.8 | 9.0 | 23.2 | 10, 37, 15, 37 |
+| **The probe** | 7.6 | 8.8 | 9.2 | 11.5 | 9, 38, 14, 37 |
+
+**What is left.** Noise that drifts instead of stepping often falls by 40% during a probe. With a
+log-normal delay that has a median of 4 ms and lasts 300 ms, the model's repair gets 76% (21% before),
+but its chain only 25% (21%). Counting a congestion below the congested rate as uncertain gained little
+there, and doubled the queue in a surge. A surge's queue now stands twice as long, because clients that
+take 73% of the link drain it too slowly for some probes.
+
 ## Wrong guesses
 
+- **That a model with one controller is enough.** The first design looked finished in it. The simulator's
+  chain showed that each controller's decrease leaves the others below their rates, which they took for
+  a full link.
+- **That bursts of one length are the easy case.** The tolerated duration converged to that length, so
+  each probe met the end of a burst. It now rises once a burst reaches 80% of it.
 - **A target of 1 ms on the lower quartile.** On throttled VMs the delay is a step: 1.5 ms at any rate
   from 31 to 50 MB/s, which is one frame, and over 2.5 ms at the link's limit. The rate therefore
   wandered below that limit, and on a machine that lost 1.5 cores it fell to the floor: one migration

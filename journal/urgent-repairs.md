@@ -34,7 +34,7 @@ Simulated, on a disk of 150 MiB/s of which commits take 31:
 With links of 200 Mbit/s, the return of a paused replica that lacked an import made writes wait for
 almost 4 s (bug 327). `RepairFloor` tells saturation from a throttle's stalls by the *lowest* delay in
 each 100 ms. If that exceeds 15 ms on the link ([now 4 ms](link-controller.md)) or 50 ms on the disk, and is not falling, the floor
-drops by a quarter. It recovers by 1 MB/s per second. A new repair rises from 8 to 48 MB/s in 2 s.
+drops by a quarter. For the link, [its controller](link-controller.md#delays-that-the-transfer-does-not-cause) has since replaced this, because latency bursts met the rule too. It recovers by 1 MB/s per second. A new repair rises from 8 to 48 MB/s in 2 s.
 
 | Step | Why |
 | --- | --- |
