@@ -1,19 +1,28 @@
 # Bug 467: resuming a transfer takes longer than starting again
 
-Found by an independent tester (model), limits. Open; no fix has been attempted.
+Found by an independent tester (model), limits.
 
-**How it shows.** The target shard fails over when 87% of a migration has arrived. The rest takes 18
+**How it showed.** The target shard fails over when 87% of a migration has arrived. The rest took 18
 to 27 s, where the first part took 12 to 13. On separate machines, a download of 88 s took 245 s to
-resume, and `status` gave no reason.
+resume, and `status` gave no reason. After a partition, a repair's group with a leaderboard received no
+byte for 233 s.
 
-**Suspected cause,** from reading. `Download::ReuseStagedFiles` verifies every staged file in the
-lowest I/O class before it publishes its offer. Each replica waits for that offer, so the three
-copies verify one after another.
+| Cause | Fix |
+| --- | --- |
+| A download verified its staged files before it published its offer, and the next copy of the chain waited for that offer. So three copies verified in turn. | It publishes the offer first, and each file only after the verification. If a damaged file is one that the source has released, the relays of that offer fail and ask again. |
+| The verification ran in the lowest class, beside the scrubber | It has the disk share of its transfer, including a repair's floor, and no link limit |
+| A partial file is written again, because an earlier sync of it may have failed. Those writes were paced as received bytes, so one large run resumed no faster than it had arrived. Found by reading; the tester's analysis lacks it. | They are paced as the verification is |
+| A sync took the verification for a silent source, and began again from another one | The source's time starts after the verification |
+| Nothing showed it | The operation's detail has the bytes that remain to be verified |
 
-**Proposed fix.** Publishing the offer first, verifying in the transfer's class, and reporting that
-progress.
+**Rejected.** Trusting files that this process has recently written would bring back bugs 182 and 275,
+whose damage falls between two attempts. Charging the verification to the download's queue would hold
+it to the link's rate, and would raise that rate without a byte on the link (reasoned).
 
-**Tempting, but wrong** (reasoned). Skipping the verification would bring back bugs 182 and 275.
+**Cost.** None without a resumption. Compaction gets a smaller share of the disk during a verification.
 
-**Test.** `tests/known_bugs/cases/target_failover_rereads_migration.py`, an expected failure that
-may miss, because it depends on timing or load.
+**Tests.** `TransferRateScenario.CopiesVerifyTheirStagedFilesAtTheSameTimeAfterAFailover`,
+`ResumeTest.RewriteOfAPartialFileIsNotPacedAsADownload`,
+`SyncPlannerTest.VerificationOfStagedFilesDoesNotCountAgainstTheSource`, and two cases of `RelayTest` with
+a damaged staged file. In `tests/known_bugs/cases/target_failover_rereads_migration.py`, on a busy machine,
+the first 87% take 11.1 s and the rest 8.8 s.

@@ -270,6 +270,7 @@ Task<Status> MigrationRunner::WriteOperation(OperationState state) {
         record.detail = progress_.is_queued
                             ? fmt::format("{}: {}", operation_.source_node, progress_.queue_reason)
                             : operation_.detail;
+        if (progress_.unverified_bytes > 0) record.detail = DescribeVerification(progress_);
         if (record.IsFinished()) record.finished_at = context_.runtime.GetUnixTime();
       });
 }

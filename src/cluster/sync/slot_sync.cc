@@ -273,6 +273,7 @@ Task<Result<Checkpoint>> SlotSync::Download(size_t index, DownloadRequest& reque
   };
   while (true) {
     const WorkClass work_class = request.work_class;
+    request.is_repair = ChooseSyncWorkClass(context_, metadata_) == WorkClass::kRepair;
     request.lease.minimum_cut = planner_.FindGroup(index).value().cut;
     Result<Checkpoint> checkpoint = co_await Race(
         runtime_, context_.transfers.DownloadCheckpoint(request, attempts_.at(index).progress),
@@ -311,6 +312,7 @@ void SlotSync::RecordProgress(size_t index) {
   const Attempt& attempt = attempts_.at(index);
   planner_.RecordProgress(index, attempt.progress.bytes_received - attempt.earlier_bytes,
                           CountMissingBytes(attempt.progress));
+  if (attempt.progress.unverified_bytes > 0) planner_.RecordVerification(index, runtime_.Now());
 }
 
 // Also returns once the log has been replaced by a later one, whose origin is durable.
@@ -441,6 +443,7 @@ TransferProgress SlotSync::SumProgress() const {
     const TransferProgress& progress = attempts_[index].progress;
     const std::optional<SlotGroup>& group = planner_.FindGroup(index);
     sum.bytes_received += progress.bytes_received;
+    sum.unverified_bytes += progress.unverified_bytes;
     if (progress.is_queued && !attempts_[index].uses_spare_capacity) {
       sum.is_queued = true;
       sum.queue_reason = progress.queue_reason;
@@ -471,6 +474,7 @@ SyncStatus SlotSync::GetStatus() const {
     status.delay = progress.is_queued ? progress.queue_reason : "";
     status.needs_compaction = false;
   }
+  if (progress.unverified_bytes > 0) status.delay = DescribeVerification(progress);
   return status;
 }
 

@@ -111,6 +111,10 @@ class SyncPlanner {
   void RecordOffer(size_t index, LogAddress cut);
   // `received_bytes` counts from the start of the attempt.
   void RecordProgress(size_t index, uint64_t received_bytes, uint64_t missing_bytes);
+  // The attempt is still reading its staged files. That time does not count against its source.
+  void RecordVerification(size_t index, MonotonicTime now) {
+    groups_.at(index).value().start_time = now;
+  }
   void RecordDownload(size_t index, const SyncView& view);
   void RecordInstallation(size_t index) {
     groups_.at(index).value().state = GroupState::kInstalled;

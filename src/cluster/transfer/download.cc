@@ -64,7 +64,8 @@ class Download {
         id_(id),
         state_(state),
         progress_(progress),
-        pipeline_{context_.files, request_.work_class, Semaphore(runtime_, kMaxWritesInFlight)},
+        pipeline_{context_.files, state.is_repair ? WorkClass::kRepair : request_.work_class,
+                  Semaphore(runtime_, kMaxWritesInFlight)},
         finishing_permits_(runtime_, kMaxFinishingFiles),
         file_finished_(runtime_),
         finishing_files_(runtime_) {}
@@ -85,6 +86,13 @@ class Download {
   struct PartialFile {
     StagedFile staged;
     std::unique_ptr<StagedFileWriter> writer;
+  };
+
+  struct StagedMatch {
+    size_t index;  // In the offer.
+    StagedFile staged;
+    OfferedFile offered;  // As the source has sent it.
+    uint64_t byte_count;
   };
 
   Task<Status> OpenStripe() {
@@ -157,8 +165,14 @@ class Download {
   Task<Result<DownloadOutcome>> DownloadOffer() {
     CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
     token_ = connection_.previous().payload();
-    CO_RETURN_IF_ERROR(co_await ReuseStagedFiles());
-    if (std::ranges::any_of(offer_.files, &OfferedFile::is_released)) {
+    CO_ASSIGN_OR_RETURN(const std::vector<StagedMatch> unverified, co_await OpenStagedFiles());
+    if (!unverified.empty() && !LacksReleasedFile()) {
+      // The copies that wait for the offer then verify their own files at the same time.
+      if (IsRelayed()) PublishOffer();
+      CO_RETURN_IF_ERROR(co_await VerifyStagedFiles(unverified));
+    }
+    CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
+    if (LacksReleasedFile()) {
       runtime_.ReachProbe("transfer.released_file_lost");
       co_return DownloadOutcome::kReleasedFileLost;
     }
@@ -170,7 +184,7 @@ class Download {
       (void)co_await FinishSession(/*is_abandoned=*/true);
       co_return std::unexpected(accepted.error());
     }
-    state_.offer = offer_;
+    PublishOffer();
     state_.files = reused_files_;
     state_.changed.NotifyAll();
 
@@ -188,7 +202,20 @@ class Download {
     co_return DownloadOutcome::kComplete;
   }
 
-  Task<Status> ReuseStagedFiles() {
+  bool LacksReleasedFile() const {
+    return std::ranges::any_of(offer_.files, &OfferedFile::is_released);
+  }
+
+  // It publishes no file, because they may be unverified.
+  void PublishOffer() {
+    if (state_.offer) return;
+    state_.offer = offer_;
+    state_.files.resize(offer_.files.size());
+    state_.changed.NotifyAll();
+  }
+
+  // Returns the files that VerifyStagedFiles must read before they are used.
+  Task<Result<std::vector<StagedMatch>>> OpenStagedFiles() {
     StagedFileMatcher matcher(staging_.ListFiles(id_));
     for (const FileSetEntry& entry : state_.update.open_files) {
       open_files_.emplace(entry.file->data_file()->id(), entry.file);
@@ -197,20 +224,50 @@ class Download {
       reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
     }
     co_await runtime_.file_system().WaitForCancelledOperations();
-    const auto reuse_file = [&](size_t index) -> Task<Status> {
-      std::optional<StagedFile> staged =
-          matcher.TakeMatch(offer_.files[index], IsMigration(request_));
+    std::vector<StagedMatch> unverified;
+    const auto open_file = [&](size_t index) -> Task<Status> {
+      const OfferedFile offered = offer_.files[index];
+      std::optional<StagedFile> staged = matcher.TakeMatch(offered, IsMigration(request_));
       if (!staged) co_return {};
-      if (IsMigration(request_)) OmitSlots(*staged, offer_.files[index].dropped_slots);
-      const Status status = co_await ReuseStagedFile(index, *staged);
-      if (status || status.error().code != ErrorCode::kCorruption) co_return status;
-      staging_.Remove(id_, staged->id);
+      if (IsMigration(request_)) OmitSlots(*staged, offered.dropped_slots);
+      const Status status = co_await OpenStagedFile(index, *staged);
+      if (!status) co_return UnstageIfCorrupt(staged->id, status);
+      if (!staged->is_complete || MustVerifyReusedFiles(request_) ||
+          !staging_.IsVerified(staged->id)) {
+        unverified.push_back({index, *staged, offered, offer_.files[index].live_bytes});
+      }
       co_return {};
     };
     CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, reuse_file));
+        co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, open_file));
     for (const auto& [file_id, staged] : matcher.unmatched()) staging_.Remove(id_, file_id);
+    CountStagedBytes();
+    co_return unverified;
+  }
 
+  Task<Status> VerifyStagedFiles(std::span<const StagedMatch> matches) {
+    const absl::Cleanup end_verification = [this] { progress_.unverified_bytes = 0; };
+    for (const StagedMatch& match : matches) progress_.unverified_bytes += match.byte_count;
+    const auto verify_file = [&](size_t match_index) -> Task<Status> {
+      const StagedMatch& match = matches[match_index];
+      const Status status = co_await (match.staged.is_complete ? VerifyCompleteFile(match)
+                                                               : ResumePartialFile(match));
+      progress_.unverified_bytes -= match.byte_count;
+      co_return UnstageIfCorrupt(match.staged.id, status);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(runtime_, matches.size(), kOpenConcurrency, verify_file));
+    CountStagedBytes();
+    co_return {};
+  }
+
+  Status UnstageIfCorrupt(FileId id, Status status) {
+    if (status || status.error().code != ErrorCode::kCorruption) return status;
+    staging_.Remove(id_, id);
+    return {};
+  }
+
+  void CountStagedBytes() {
     progress_.bytes_total = progress_.bytes_done = 0;
     for (size_t index = 0; index < offer_.files.size(); ++index) {
       progress_.bytes_total += offer_.files[index].live_bytes;
@@ -219,7 +276,6 @@ class Download {
     for (const auto& [index, file] : partial_files_) {
       progress_.bytes_done += file.writer->verified_bytes();
     }
-    co_return co_await staging_.WaitUntilDurable();
   }
 
   // An import's files stay staged. A later run of the migration must not take one of them for the
@@ -230,40 +286,43 @@ class Download {
     staging_.Put(id_, staged);
   }
 
-  Task<Status> ReuseStagedFile(size_t index, StagedFile staged) {
-    OfferedFile& offered = offer_.files[index];
+  Task<Status> OpenStagedFile(size_t index, StagedFile staged) {
     CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(staged.id));
-    if (staged.is_complete) {
-      if (const auto open_file = open_files_.find(staged.id); open_file != open_files_.end()) {
-        reused_files_[index].file = open_file->second;
-      } else {
-        CO_ASSIGN_OR_RETURN(reused_files_[index].file,
-                            co_await SectionFile::Open(file, staged.checksum));
-      }
-      if (MustVerifyReusedFiles(request_) || !staging_.IsVerified(staged.id)) {
-        const Status status = co_await VerifyFile(context_.files, reused_files_[index],
-                                                  &pipeline_.completed_io_count);
-        if (!status && IsMediaError(status.error())) {
-          LogWarning("downloading a staged file again: {}", status.error());
-          reused_files_[index].file = nullptr;
-          staging_.Remove(id_, staged.id);
-          co_return {};
-        }
-        CO_RETURN_IF_ERROR(status);
-        staging_.MarkVerified(staged.id);
-      }
-      offered.live_bytes = CountLiveBytes(reused_files_[index]);
-      offered.is_released = false;
-      runtime_.ReachProbe("transfer.file_reused");
-      co_return {};
+    if (!staged.is_complete) co_return {};
+    if (const auto open_file = open_files_.find(staged.id); open_file != open_files_.end()) {
+      reused_files_[index].file = open_file->second;
+    } else {
+      CO_ASSIGN_OR_RETURN(reused_files_[index].file,
+                          co_await SectionFile::Open(file, staged.checksum));
     }
+    offer_.files[index].live_bytes = CountLiveBytes(reused_files_[index]);
+    offer_.files[index].is_released = false;
+    runtime_.ReachProbe("transfer.file_reused");
+    co_return {};
+  }
+
+  Task<Status> VerifyCompleteFile(StagedMatch match) {
+    const Status status =
+        co_await VerifyStagedFile(context_.files, reused_files_[match.index], pipeline_.work_class,
+                                  pipeline_.completed_io_count);
+    if (status) staging_.MarkVerified(match.staged.id);
+    if (status || !IsMediaError(status.error())) co_return status;
+    LogWarning("downloading a staged file again: {}", status.error());
+    reused_files_[match.index].file = nullptr;
+    offer_.files[match.index] = match.offered;
+    staging_.Remove(id_, match.staged.id);
+    co_return {};
+  }
+
+  Task<Status> ResumePartialFile(StagedMatch match) {
+    CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(match.staged.id));
     CO_ASSIGN_OR_RETURN(auto writer,
-                        co_await StagedFileWriter::Resume(pipeline_, file, staged.checksum));
-    if (writer->data_bytes() == offered.live_bytes) {
-      partial_files_[index] = {std::move(staged), std::move(writer)};
+                        co_await StagedFileWriter::Resume(pipeline_, file, match.staged.checksum));
+    if (writer->data_bytes() == match.offered.live_bytes) {
+      partial_files_[match.index] = {std::move(match.staged), std::move(writer)};
       runtime_.ReachProbe("transfer.file_resumed");
     } else {
-      staging_.Remove(id_, staged.id);  // The source no longer sends some of its sections.
+      staging_.Remove(id_, match.staged.id);  // The source no longer sends some of its sections.
     }
     co_return {};
   }
@@ -546,3 +605,12 @@ Task<Result<DownloadOutcome>> RunDownload(TransferStore& store, PeerNetwork& pee
 }
 
 }  // namespace pinkv::transfer
+
+namespace pinkv {
+
+std::string DescribeVerification(const TransferProgress& progress) {
+  return fmt::format("verifying the files of an earlier attempt: {} bytes remain",
+                     progress.unverified_bytes);
+}
+
+}  // namespace pinkv

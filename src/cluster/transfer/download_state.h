@@ -25,8 +25,10 @@ struct DownloadState {
   bool is_relayable = false;
   UpdateOptions update;
   uint64_t transfer_bytes = 0;  // The size of the whole sync, if this download is a part of one.
-  std::optional<Offer> offer;   // Set at most once.
-  FileSet files;                // Corresponds to offer->files. Null until synced.
+  // A repair's, even if its source sends only at a move's priority.
+  bool is_repair = false;
+  std::optional<Offer> offer;  // Set at most once.
+  FileSet files;               // Corresponds to offer->files. Null until synced.
   RelayQueue relay;
   // Set while the primary adds the import. No other files can become the content of its id.
   const Checkpoint* final_files = nullptr;

@@ -45,7 +45,9 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> StagedFileWriter::Resume(WritePi
   std::unique_ptr<StagedFileWriter> writer(
       new StagedFileWriter(pipeline, std::move(file), checksum, std::move(directory)));
   CO_RETURN_IF_ERROR(co_await writer->WriteTrailer(writer->directory_.Encode()));
+  writer->is_rewriting_ = true;
   CO_RETURN_IF_ERROR(co_await writer->RewriteValidChunks());
+  writer->is_rewriting_ = false;
   co_return writer;
 }
 
@@ -119,8 +121,8 @@ Task<Status> StagedFileWriter::RewriteValidChunks() {
   while (!GetMissingChunks().empty()) {
     std::span<const Chunk> missing = GetMissingChunks();
     const std::span<const Chunk> selected = TakeContiguousChunks(missing, kBackgroundStepBytes);
-    co_await pipeline_.files.scheduler().Acquire(pipeline_.files.runtime(), WorkClass::kMaintenance,
-                                                 CountBytes(selected));
+    co_await pipeline_.files.scheduler().AcquireForVerification(
+        pipeline_.files.runtime(), pipeline_.work_class, CountBytes(selected));
     CO_ASSIGN_OR_RETURN(const Buffer bytes,
                         co_await file_->file().Read(size_, CountBytes(selected)));
     const std::span<const Chunk> verified = VerifyChunks(selected, bytes.view());
@@ -147,8 +149,11 @@ Task<Status> StagedFileWriter::SubmitWrite(uint64_t offset, Buffer bytes) {
 
 Task<> StagedFileWriter::RunWrite(uint64_t offset, Buffer bytes, Semaphore::Permit /*permit*/) {
   const uint64_t byte_count = bytes.size();
-  co_await pipeline_.files.scheduler().Acquire(pipeline_.files.runtime(), pipeline_.work_class,
-                                               byte_count);
+  BackgroundScheduler& scheduler = pipeline_.files.scheduler();
+  Runtime& runtime = pipeline_.files.runtime();
+  co_await (is_rewriting_
+                ? scheduler.AcquireForVerification(runtime, pipeline_.work_class, byte_count)
+                : scheduler.Acquire(runtime, pipeline_.work_class, byte_count));
   Status status = co_await file_->file().Write(offset, std::move(bytes), WriteMode::kUnsynced);
   unsynced_bytes_ += byte_count;
   if (status && unsynced_bytes_ >= pipeline_.sync_interval_bytes) {

@@ -79,6 +79,7 @@ class StagedFileWriter {
   uint64_t buffer_offset_ = 0;
   uint64_t size_ = 0;
   uint64_t unsynced_bytes_ = 0;
+  bool is_rewriting_ = false;  // Its writes then have bytes that did not cross the link.
   Status write_status_;
   Notifier write_finished_;
   TaskScope writes_;

@@ -47,13 +47,15 @@ Task<Result<Checkpoint>> TransferService::DownloadCheckpoint(DownloadRequest req
   if (downloads_.contains(id)) {
     co_return MakeError(ErrorCode::kConflict, "download {:016x} is running already", id);
   }
-  DownloadState& state = BeginDownload(id);
+  BeginDownload(id);
   const absl::Cleanup end_download = [&] { EndDownload(id); };
-  state.is_relayable = true;
-  state.update = std::move(request.update);
-  state.transfer_bytes = request.transfer_bytes;
   request.lease.holder_incarnation = incarnation_;
   while (true) {
+    DownloadState& state = *downloads_.at(id);
+    state.is_relayable = true;
+    state.update = request.update;
+    state.transfer_bytes = request.transfer_bytes;
+    state.is_repair = request.is_repair;
     request.lease.attempt = ++attempt_count_;
     transfer::OpenRequest open{transfer::CheckpointRequest{request.lease}, request.work_class};
     CO_ASSIGN_OR_RETURN(const DownloadOutcome outcome,
@@ -62,6 +64,10 @@ Task<Result<Checkpoint>> TransferService::DownloadCheckpoint(DownloadRequest req
     if (outcome == DownloadOutcome::kComplete) co_return BuildCheckpoint(state);
     if (request.lease.replaces_existing) co_return MakeReleasedFileError(request.source);
     request.lease.replaces_existing = true;
+    if (!state.offer) continue;
+    // The uploads that relay that offer must fail.
+    EndDownload(id);
+    BeginDownload(id);
   }
 }
 

@@ -31,6 +31,7 @@ struct DownloadRequest {
   transfer::UpdateOptions update;
   std::optional<LeaseId> download_id{};  // Names the staged data. By default, lease.id does.
   uint64_t transfer_bytes = 0;           // See DownloadState.
+  bool is_repair = false;                // Likewise.
 };
 
 class TransferService {

@@ -55,6 +55,12 @@ Task<> BackgroundScheduler::AcquireForUpload(Runtime& runtime, WorkClass work_cl
       runtime, RateAllocator::FindTransferQueue(work_class, LinkDirection::kOutgoing), byte_count);
 }
 
+Task<> BackgroundScheduler::AcquireForVerification(Runtime& runtime, WorkClass work_class,
+                                                   uint64_t byte_count) {
+  return WaitInQueue(runtime, RateAllocator::FindTransferQueue(work_class, std::nullopt),
+                     byte_count);
+}
+
 Task<> BackgroundScheduler::WaitInQueue(Runtime& runtime, size_t queue_index, uint64_t byte_count) {
   const double position = LockAllocator(runtime)->EnqueueStep(queue_index, byte_count);
   absl::Cleanup cancel_step = [&] {

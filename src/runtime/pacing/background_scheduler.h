@@ -55,8 +55,10 @@ class BackgroundScheduler {
   Task<> Acquire(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
   // Acquire for bytes of kRepair or kRebalance that the caller reads and sends.
   Task<> AcquireForUpload(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
+  // Acquire for staged bytes that a transfer of `work_class` rereads. They need no link.
+  Task<> AcquireForVerification(Runtime& runtime, WorkClass work_class, uint64_t byte_count);
   // Acquire for forwarding bytes that this node is downloading. They need no disk, so all relays
-  // together get the uploads' rate once more. So does the ceiling.
+  // together get the uploads' rate once more. So does the ceiling. It yields only if it waits.
   Task<> AcquireForRelay(Runtime& runtime, uint64_t byte_count);
   // The size for a sequential read that takes the disk only a few milliseconds. At least
   // kBackgroundStepBytes.

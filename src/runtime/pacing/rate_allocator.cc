@@ -14,10 +14,14 @@ struct Queue {
   std::string_view name;
   WorkClass work_class;
   double weight;
-  std::optional<LinkDirection> direction = std::nullopt;  // Only a transfer has one.
+  std::optional<LinkDirection> direction = std::nullopt;  // Unset if it needs no link.
+
+  bool IsTransfer() const {
+    return work_class == WorkClass::kRepair || work_class == WorkClass::kRebalance;
+  }
 };
 
-constexpr std::array<Queue, 7> kQueues = {{
+constexpr std::array<Queue, 9> kQueues = {{
     {"flush", WorkClass::kFlush, 16},
     {"repair_download", WorkClass::kRepair, 8, LinkDirection::kIncoming},
     {"compaction", WorkClass::kCompaction, 4},
@@ -25,6 +29,9 @@ constexpr std::array<Queue, 7> kQueues = {{
     {"maintenance", WorkClass::kMaintenance, 1},
     {"repair_upload", WorkClass::kRepair, 8, LinkDirection::kOutgoing},
     {"move_upload", WorkClass::kRebalance, 2, LinkDirection::kOutgoing},
+    // Their weight gives them about the transfers' fraction of the disk.
+    {"repair_verification", WorkClass::kRepair, 16},
+    {"move_verification", WorkClass::kRebalance, 16},
 }};
 constexpr std::array kDirections = {LinkDirection::kIncoming, LinkDirection::kOutgoing};
 // Transfers get this much of the disk's rate whatever the weights are, if the required work leaves
@@ -69,9 +76,11 @@ RateAllocator::RateAllocator()
   for (const Queue& queue : kQueues) statistics_.queues.push_back({.name = queue.name});
 }
 
-size_t RateAllocator::FindTransferQueue(WorkClass work_class, LinkDirection direction) {
+size_t RateAllocator::FindTransferQueue(WorkClass work_class,
+                                        std::optional<LinkDirection> direction) {
   const auto* queue = std::ranges::find_if(kQueues, [&](const Queue& candidate) {
-    return candidate.work_class == work_class && candidate.direction == direction;
+    return candidate.IsTransfer() && candidate.work_class == work_class &&
+           candidate.direction == direction;
   });
   PINKV_CHECK(queue != kQueues.end(), "work_class {} is not one of a transfer",
               std::to_underlying(work_class));
@@ -179,8 +188,9 @@ void RateAllocator::RecordRequiredWork(uint64_t byte_count) {
 }
 
 double RateAllocator::EnqueueStep(size_t queue_index, uint64_t byte_count) {
-  if (const Queue& queue = kQueues[queue_index]; queue.work_class == WorkClass::kRepair) {
-    repair_active_until_.at(GetIndex(queue.direction.value())) = served_until_ + kRepairIdleTimeout;
+  if (const Queue& queue = kQueues[queue_index];
+      queue.work_class == WorkClass::kRepair && queue.direction) {
+    repair_active_until_.at(GetIndex(*queue.direction)) = served_until_ + kRepairIdleTimeout;
   }
   const double position = requested_bytes_[queue_index];
   requested_bytes_[queue_index] +=
@@ -257,7 +267,7 @@ RateAllocator::PerQueue RateAllocator::ComputeQueueRates() const {
 }
 
 void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
-  int direction_count = 0;
+  int queue_count = 0;
   double other_rate = 0;
   double unused_ceiling = max_transfer_rate_;
   for (size_t index = 0; index < kQueueCount; ++index) {
@@ -265,10 +275,10 @@ void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
     if (kQueues[index].work_class != WorkClass::kRepair) {
       other_rate += rates[index];
     } else if (GetBacklog(index) > 0) {
-      ++direction_count;
+      ++queue_count;
     }
   }
-  if (direction_count == 0 || unused_ceiling <= 0) return;
+  if (queue_count == 0 || unused_ceiling <= 0) return;
   // A probe of either controller leaves the repairs only their floor.
   const bool is_probing =
       disk_controller_.IsProbing(served_until_) || repair_share_.IsProbing(served_until_);
@@ -276,12 +286,14 @@ void RateAllocator::RaiseRepairRates(PerQueue& rates) const {
       is_probing ? 0
                  : disk_quota_.GetTransferLimit(served_until_).value_or(RateController::kMaxRate) -
                        other_rate;
-  for (const LinkDirection direction : kDirections) {
-    const size_t index = FindTransferQueue(WorkClass::kRepair, direction);
-    if (GetBacklog(index) <= 0) continue;
-    const double share = repair_share_.ComputeRate(served_until_, direction_count,
-                                                   GetLinkRate(direction), quota_rate);
-    rates[index] += std::clamp(share - rates[index], 0.0, unused_ceiling / direction_count);
+  for (size_t index = 0; index < kQueueCount; ++index) {
+    const Queue& queue = kQueues[index];
+    if (queue.work_class != WorkClass::kRepair || GetBacklog(index) <= 0) continue;
+    const double link_rate =
+        queue.direction ? GetLinkRate(*queue.direction) : RateController::kMaxRate;
+    const double share =
+        repair_share_.ComputeRate(served_until_, queue_count, link_rate, quota_rate);
+    rates[index] += std::clamp(share - rates[index], 0.0, unused_ceiling / queue_count);
     // The disk's controller may have taken the repair's queue for its baseline.
     if (is_probing || repair_share_.IsDiskSaturated(served_until_)) {
       rates[index] = std::min(rates[index], std::max({share, kMinDiskRate, min_transfer_rate_}));
@@ -327,14 +339,14 @@ void RateAllocator::ServeUntil(MonotonicTime now) {
           is_drained ? requested_bytes_[index] : served_bytes_[index] + byte_count;
       disk_controller_.RecordBackgroundBytes(byte_count);
       disk_quota_.RecordBackgroundBytes(byte_count);
-      if (const auto direction = kQueues[index].direction) {
-        disk_controller_.RecordTransfer(now);
-        link_controllers_.at(GetIndex(*direction)).RecordBackgroundBytes(byte_count);
-        if (kQueues[index].work_class == WorkClass::kRepair) {
-          repair_share_.RecordBytes(now, byte_count);
-          link_controllers_.at(GetIndex(*direction)).RecordRepairActivity(now);
-        }
-      }
+      const Queue& queue = kQueues[index];
+      const bool is_repair = queue.work_class == WorkClass::kRepair;
+      if (queue.IsTransfer()) disk_controller_.RecordTransfer(now);
+      if (is_repair) repair_share_.RecordBytes(now, byte_count);
+      if (!queue.direction) continue;
+      LinkController& link = link_controllers_.at(GetIndex(*queue.direction));
+      link.RecordBackgroundBytes(byte_count);
+      if (is_repair) link.RecordRepairActivity(now);
     }
     remaining_seconds -= seconds;
   }

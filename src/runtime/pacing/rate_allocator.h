@@ -23,8 +23,8 @@ class RateAllocator {
  public:
   RateAllocator();
 
-  // The index of a queue that is no transfer is its WorkClass.
-  static size_t FindTransferQueue(WorkClass work_class, LinkDirection direction);
+  // The index of a queue that is no transfer is its WorkClass. Verifications have no `direction`.
+  static size_t FindTransferQueue(WorkClass work_class, std::optional<LinkDirection> direction);
 
   // Ignores a `now` in the past.
   void ServeUntil(MonotonicTime now);
@@ -53,8 +53,9 @@ class RateAllocator {
   PacingStatistics GetStatistics() const;
 
  private:
-  // One for each WorkClass, followed by those for the uploads of kRepair and kRebalance.
-  static constexpr size_t kQueueCount = 7;
+  // One for each WorkClass, followed by those for the uploads and the verifications of kRepair and
+  // kRebalance.
+  static constexpr size_t kQueueCount = 9;
   using PerQueue = std::array<double, kQueueCount>;
 
   bool HasForegroundWork() const;

@@ -26,12 +26,12 @@ class RepairShare {
   bool IsProbing(MonotonicTime now) const { return disk_controller_.IsProbing(now); }
   bool IsDiskSaturated(MonotonicTime now) const { return disk_floor_.IsReduced(now); }
 
-  // For each of `direction_count` directions that have a repair. `link_rate` is that of its
+  // For each of `queue_count` queues of repairs. `link_rate` is that of its
   // LinkController, and `quota_rate` is what other work leaves of the disk's quota.
-  double ComputeRate(MonotonicTime now, int direction_count, double link_rate,
+  double ComputeRate(MonotonicTime now, int queue_count, double link_rate,
                      double quota_rate) const {
     const double floor = std::min(disk_floor_.GetRate(now), link_rate);
-    const double disk_rate = std::min(disk_controller_.GetRate(now), quota_rate) / direction_count;
+    const double disk_rate = std::min(disk_controller_.GetRate(now), quota_rate) / queue_count;
     // The controller never goes below RepairFloor::kMaxRate, even on a saturated disk.
     return IsDiskSaturated(now) ? floor : std::max(floor, std::min(disk_rate, link_rate));
   }

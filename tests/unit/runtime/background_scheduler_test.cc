@@ -307,6 +307,27 @@ TEST_F(BackgroundSchedulerTest, MoveGetsHalfOfTheDiskUnlessRequiredWorkNeedsMore
   EXPECT_LE(result.commit_p99, disk_options.max_latency * 5 / 4);
 }
 
+TEST_F(BackgroundSchedulerTest, VerificationOfStagedFilesGetsItsTransfersShareOfTheDisk) {
+  const auto verify_files = [this](WorkClass work_class) -> Task<> {
+    while (true) {
+      co_await scheduler->AcquireForVerification(machine, work_class, step_bytes);
+      written_bytes[work_class] += step_bytes;
+    }
+  };
+  ThrottleDisk(100);
+  scope.Spawn(CommitOpenLoop());
+  StartWorkers(WorkClass::kCompaction);
+  StartWorkers(WorkClass::kMaintenance);
+  {
+    const SpawnedTask move(machine, verify_files(WorkClass::kRebalance));
+    Measurement result = Measure(3s, 5s);
+    EXPECT_GT(result.mib_per_second[WorkClass::kRebalance], result.total_mib_per_second / 2);
+  }
+  ThrottleDisk(40);
+  const SpawnedTask repair(machine, verify_files(WorkClass::kRepair));
+  EXPECT_GT(Measure(3s, 5s).mib_per_second[WorkClass::kRepair] * kMiB, RepairFloor::kMinRate);
+}
+
 TEST_F(BackgroundSchedulerTest, MoveDoesNotTrustAnOldCongestedRate) {
   scope.Spawn(CommitOpenLoop());
   ThrottleDisk(100);

@@ -192,6 +192,21 @@ TEST_F(SyncPlannerTest, IdleSourceTakesOverOnlyIfItWouldFinishMuchSooner) {
   EXPECT_EQ(GetGroup(StartGroup()).source, kReplica);
 }
 
+TEST_F(SyncPlannerTest, VerificationOfStagedFilesDoesNotCountAgainstTheSource) {
+  view_.max_download_count = 2;
+  view_.missing_slots = MakeSlots(0, 2 * kGroupSlotCount);
+  const size_t finished = StartGroup();
+  const size_t resumed = StartGroup();
+  FinishGroup(finished);
+  for (int second = 0; second < 60; ++second) {
+    view_.now += 1s;
+    planner_.RecordVerification(resumed, view_.now);
+    ASSERT_FALSE(planner_.FindCancelReason(resumed, view_));
+  }
+  view_.now += 10s;
+  EXPECT_EQ(planner_.FindCancelReason(resumed, view_), CancelReason::kSourceSlow);
+}
+
 TEST_F(SyncPlannerTest, RandomFailuresKeepTheInvariantsAndEndWithEverySlot) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     SeededRandom random(seed);

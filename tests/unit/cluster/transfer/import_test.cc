@@ -203,6 +203,35 @@ TEST_F(RelayTest, SlowReaderDelaysTheDownloadOnlyBriefly) {
   ExpectReplicaFinishes(fetch);
 }
 
+TEST_F(RelayTest, ResumedDownloadRelaysNoFileBeforeItsVerification) {
+  const Checkpoint staged = Unwrap(receiver_.Download(request_));
+  request_.lease.replaces_existing = true;
+  receiver_.machine.disk().FlipBit(staged.files[0].file->data_file()->path(), 0);
+  receiver_.machine.disk().options().bytes_per_second = kRate;
+  receiver_.StartDownload(request_);
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  const uint64_t sent_bytes = receiver_.machine.sent_bytes();
+  simulation_.RunFor(1s);
+  EXPECT_GT(receiver_.progress.unverified_bytes, 0);
+  EXPECT_EQ(simulation_.probe_counts().at("transfer.offered"), 3);
+  EXPECT_LT(receiver_.machine.sent_bytes() - sent_bytes, kChunkBytes);
+  ExpectReplicaFinishes(fetch);
+  EXPECT_EQ(receiver_.progress.unverified_bytes, 0);
+}
+
+TEST_F(RelayTest, RelayFailsIfItsOfferHasADamagedFileThatTheSourceHasReleased) {
+  const Checkpoint staged = Unwrap(receiver_.Download(request_));
+  receiver_.machine.disk().FlipBit(staged.files[0].file->data_file()->path(), 0);
+  receiver_.machine.disk().options().bytes_per_second = kRate;
+  receiver_.StartDownload(request_);
+  SpawnedTask failed_fetch(replica_.machine, FetchImport());
+  ASSERT_TRUE(simulation_.RunUntil([&] { return failed_fetch.is_finished(); }, 1min));
+  EXPECT_EQ(GetErrorCode(failed_fetch.TakeResult()), ErrorCode::kUnavailable);
+  EXPECT_TRUE(simulation_.probe_counts().contains("transfer.released_file_lost"));
+  SpawnedTask fetch(replica_.machine, FetchImport());
+  ExpectReplicaFinishes(fetch);
+}
+
 TEST_F(RelayTest, CopiesAddTheImportAtTheSameTime) {
   receiver_.node->store->set_import_duration(10s);
   replica_.node->store->set_import_duration(10s);

@@ -92,6 +92,18 @@ TEST_F(ResumeTest, SyncDoesNotReuseAFileThatWasDamagedAfterAFailedAttempt) {
   EXPECT_EQ(receiver_.ComputeDigest(receiver_.Download(request_)), ComputeSourceDigest());
 }
 
+TEST_F(ResumeTest, RewriteOfAPartialFileIsNotPacedAsADownload) {
+  ReplaceSourceFiles(0, 1, {.section_count = 10, .section_bytes = 2'000'000});
+  receiver_.LimitTransferRate(2'000'000);
+  receiver_.StartDownload(request_);
+  receiver_.RunDownloadUntil(90);
+  receiver_.download.reset();
+  const MonotonicTime start_time = receiver_.machine.Now();
+  ExpectDownloadMatchesSource();
+  EXPECT_TRUE(simulation_.probe_counts().contains("transfer.file_resumed"));
+  EXPECT_LT(receiver_.machine.Now() - start_time, 4s);
+}
+
 TEST_F(ResumeTest, DoesNotReuseFileThatLacksSections) {
   ReplaceSourceFiles(0, 2);
   request_.lease.slots = SlotSet(SlotId{1});
