@@ -76,6 +76,8 @@ Task<Result<Checkpoint>> DownloadUpdate(CopyContext& context, DownloadRequest re
 
 Task<Checkpoint> UpdateCheckpoint(CopyContext& context, DownloadRequest request,
                                   Checkpoint checkpoint, double bytes_per_second) {
+  // An update saves work, but over such a link it takes longer than the replay.
+  if (request.is_repair && bytes_per_second < kReplayBytesPerSecond) co_return checkpoint;
   const uint64_t min_backlog_bytes =
       context.store.context().segment_size_bytes / kMinBacklogSegmentDivisor;
   // Each update has to shrink the backlog by a quarter, so their number is logarithmic.
