@@ -16,6 +16,27 @@ remaining replica got 38 MB/s at 1.29 times the p99. The primary was not measure
 
 The source has since become the replica that stays, so that the replaced one [need not apply the log](file-shipping.md).
 
+## Several transfers at once
+
+Every repair took its shard's replica. In each of three losses on seven throttled VMs, at least one
+node then sent two copies while another survivor sent none, and its link was the limit: 42 MB/s for both.
+A shard that fits one slot group never uses its second source.
+
+A repair now prefers the survivor with the fewest other uploads, and only then the replica. With one
+copy dead, commits wait for both links, so the primary is no longer clearly the worse source (reasoned).
+
+| Option | Verdict |
+| --- | --- |
+| Count the sources of running operations | Not enough. A lost node's repairs start within 100 ms, before any has reported its source. |
+| Let the coordinator assign sources | It needs a new field in etcd, and would be outdated by the next failover |
+| **Each receiver also predicts the choices of the lower shard ids** | They share the view and the rule, so they agree without a message. It is greedy, so three repairs among three nodes can still collide. |
+
+The same counts order a migration's chain, whose last copy sends nothing, and choose its exporter, which
+avoids the node that relays. Neither was measured. A planned sync keeps the replica that stays.
+
+A repair's second download comes from the primary at a move's priority. The receiver used that class
+too, which held it to 6 MB/s whenever the first source was slow. It now counts both as the repair.
+
 ## A source that restarts
 
 The simulated transfer tests resent under 3% after a restart, but the first run on VMs resent 83%. The

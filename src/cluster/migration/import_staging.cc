@@ -6,6 +6,7 @@
 #include "cluster/membership/domain_rule.h"
 #include "cluster/membership/messages.h"
 #include "cluster/migration/source_shard.h"
+#include "cluster/sync/upload_load.h"
 
 namespace pinkv {
 namespace {
@@ -184,17 +185,16 @@ Task<> StagedImport::AbandonImport() {
 }
 
 Task<> StagedImport::WatchMembers() {
-  std::set<CopyId> asked_copies = {context_.self.copy};
+  std::set<CopyId> asked_copies;
+  const UploadCounts upload_counts = CountOtherUploads(*context_.cluster.view(), context_.shard);
   // The import waits for every voter anyway, so a slow one delays nothing as a relay.
   std::optional<CopyId> last_voter;
   while (true) {
-    for (const bool is_voter : {true, false}) {
-      for (const Member& member : GetRecord().members) {
-        if (member.is_voter != is_voter || !asked_copies.insert(member.copy).second) continue;
-        scope_.Spawn(KeepStaged(member.copy, last_voter));
-        scope_.Spawn(MonitorReachability(member.copy));
-        if (is_voter) last_voter = member.copy;
-      }
+    for (const Member& member : ListRelayChain(GetRecord(), context_.self.copy, upload_counts)) {
+      if (!asked_copies.insert(member.copy).second) continue;
+      scope_.Spawn(KeepStaged(member.copy, last_voter));
+      scope_.Spawn(MonitorReachability(member.copy));
+      if (member.is_voter) last_voter = member.copy;
     }
     changed_.NotifyAll();
     co_await context_.cluster.changed().Wait();

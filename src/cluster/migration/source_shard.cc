@@ -5,6 +5,7 @@
 #include "cluster/clock/clock_messages.h"
 #include "cluster/clock/clock_vote.h"
 #include "cluster/membership/shard_metadata.h"
+#include "cluster/sync/upload_load.h"
 
 namespace pinkv {
 
@@ -73,8 +74,14 @@ Task<Result<Member>> SourceShard::SelectExporter(std::string previous_node,
     return member.copy != primary && member.node != previous_node &&
            !(member.is_voter && is_placed);
   });
+  UploadCounts upload_counts = CountOtherUploads(*view, context_.shard);
+  // The first replica of this shard relays the files to the second.
+  const std::vector<Member> chain =
+      ListRelayChain(GetShardRecord(*view, context_.shard), context_.self.copy, upload_counts);
+  if (chain.size() > 1) ++upload_counts.by_node[chain.front().node];
   std::ranges::sort(candidates, {}, [&](const Member& member) {
-    return std::tuple(member.node != previous_node, member.copy == primary, member.copy);
+    return std::tuple(member.node != previous_node, member.copy == primary,
+                      upload_counts.GetCount(member.node), member.copy);
   });
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Member& member = candidates[(index + skip_count) % candidates.size()];

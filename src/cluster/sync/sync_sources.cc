@@ -1,22 +1,17 @@
 #include "cluster/sync/sync_sources.h"
 
 #include <algorithm>
-#include <tuple>
 
-#include "cluster/membership/membership_policy.h"
 #include "cluster/membership/seal_rule.h"
+#include "cluster/sync/upload_load.h"
 
 namespace pinkv {
 
-// A lost or dead voter may stay in the record until this sync has ended, so it does not count.
 WorkClass ChooseSyncWorkClass(const CopyContext& context, const ShardMetadata& metadata) {
-  const ShardRecord& record = metadata.record();
-  const size_t voter_count = std::ranges::count_if(record.members, [&](const Member& member) {
-    return member.is_voter && member.copy != context.self.copy && !IsSuperseded(record, member) &&
-           !context.cluster.view()->HasNodeFlag(member.node, &NodeRecord::is_down);
-  });
-  return voter_count < metadata.placement().nodes.size() ? WorkClass::kRepair
-                                                         : WorkClass::kRebalance;
+  return NeedsRepair(*context.cluster.view(), metadata.record(), metadata.placement(),
+                     context.self.copy)
+             ? WorkClass::kRepair
+             : WorkClass::kRebalance;
 }
 
 bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
@@ -24,18 +19,19 @@ bool IsEligibleSource(const ShardRecord& record, CopyId copy) {
   return member != nullptr && (member->is_voter || copy == record.reserved_by);
 }
 
-// Prefers a replica that stays, because it has to produce newer files anyway and a replaced one
-// then need not. The primary comes last, apart from a machine that is starved of CPU.
+// Only a repair takes the primary to avoid a busy replica: its commits wait for both links anyway.
 std::vector<Member> ListSyncSources(const CopyContext& context, const ShardMetadata& metadata) {
   const ShardRecord& record = metadata.record();
   std::vector<Member> sources = record.members;
   std::erase_if(sources, [&](const Member& member) {
     return member.copy == context.self.copy || IsSuperseded(record, member);
   });
+  const ClusterView& view = *context.cluster.view();
+  const UploadCounts upload_counts = ChooseSyncWorkClass(context, metadata) == WorkClass::kRepair
+                                         ? CountOtherUploads(view, context.shard)
+                                         : UploadCounts{};
   std::ranges::sort(sources, {}, [&](const Member& member) {
-    return std::tuple(context.cluster.view()->HasNodeFlag(member.node, &NodeRecord::is_cpu_starved),
-                      member.copy == record.primary, !IsPlaced(metadata.placement(), member.node),
-                      member.copy);
+    return RankSyncSource(view, record, metadata.placement(), upload_counts, member);
   });
   return sources;
 }
