@@ -15,9 +15,9 @@ follows that sum too. Otherwise the next pipeline would inherit the refusal, and
 
 One exception: a connection that has used up the sum, counts as a multiplexer, and was refused within the
 last 900 ms starts no new pipeline. An overloaded loop refuses a multiplexer's whole turn, which answers
-all its requests. Each turn's slots would then stay refused for another 900 ms (reasoned). It also
-applies to a client that waits for its replies, after one long pipeline:
-[bug 556](bug-556-long-pipeline-unprotects-later-ones.md).
+all its requests. Each turn's slots would then stay refused for another 900 ms (reasoned). Its last
+reply is held meanwhile, so that a client that waits for its replies
+[leaves the exception](bug-556-long-pipeline-unprotects-later-ones.md).
 
 **Cost.** A multiplexer that was idle just before an overload has its refused slots covered for the first
 900 ms, with each reply held until its next request.

@@ -1,4 +1,4 @@
-# Bug 556: after one long refused pipeline, the later short ones reorder (open)
+# Bug 556: after one long refused pipeline, the later short ones reorder
 
 **Found by** an independent tester (model), stock clients. Release 0.5 has it too.
 
@@ -27,9 +27,26 @@ overloaded key.
 
 The guess that a small number of requests in flight would stall was wrong: from 2 to 64, they lost nothing.
 
-**Left to try.** Release such a hold when the reply queue is full, as `PipelineRefusals` does. That changes
-every multiplexer's replies in an overload, so it needs the measurements of
-[admission control](admission-control.md) again. Removing the exception instead would keep a multiplexer's
-slots refused for most of an overload (reasoned).
+**Fix.** Hold only the *last* reply, and only once the connection waits for input. It blocks no other reply,
+and the connection is receiving, so the next input always releases it. A client that waits for it pauses for
+250 ms, which ends the exception. For admission and for the end of a refusal, that reply counts as sent.
+Otherwise every such connection would stay a multiplexer, and a refused slot would lose a second batch.
 
-**Test.** `long_pipeline_unprotects_later_ones.py`, an expected failure.
+One simulated multiplexer sends the same mix, with a commit of about 3 ms. These are its replies in one second of
+the exception. The slowest took 5 ms on both sides, and 12 ms in the third row.
+
+| In flight | Value | Without the hold | With it |
+| --- | --- | --- | --- |
+| 64 | 100 B | 8,000 | 8,000 |
+| 64 | 30 kB | 8,008 | 8,000 |
+| 64 | 100 kB | 6,122 | 6,122 |
+| 8 | 100 kB | 1,857 | 1,886 |
+| 2 | 100 B | 495 | 498 |
+
+**Cost.** Within 900 ms of a refusal, the last reply of each batch of a multiplexer waits for its next request,
+or 260 ms, and may take a packet of its own. The CPU cost of that on a saturated loop was not measured.
+
+**Tests.** `PipelineTimingTest.OverloadRefusesTheRestOfEachPipelineAfterALongOne`, and
+`OverloadTest.RefusedMultiplexerIsNotStalledByItsHeldReply` for the failed attempt's stall. The first version of the
+former passed without the fix: its commits were faster than its packets, so it never counted as a multiplexer.
+The tester's script has no reordered write in any of its five pipelines.

@@ -42,17 +42,35 @@ OverloadDetector& LoadShedder::GetDetector() const {
 
 bool LoadShedder::IsMultiplexer() const { return pause_credit_ <= kMaxMultiplexerCredit; }
 
+// Refusals answer all requests of a multiplexer at once. If a new pipeline began there, its slots
+// would stay refused for most of the overload.
+bool LoadShedder::IsRefusedMultiplexer(MonotonicTime time) const {
+  return pauses_.IsExhausted() && IsMultiplexer() &&
+         time < last_refusal_time_ + kMaxPipelinePauseSum;
+}
+
+// The input of a client that sends long pipelines back to back looks like that of a multiplexer.
+// But only a multiplexer goes on sending without this reply.
+void LoadShedder::HoldLastReplyOfRefusedMultiplexer() {
+  if (partial_request_bytes_ > 0 || !IsRefusedMultiplexer(port_.context.runtime.Now())) return;
+  is_last_reply_held_ = true;
+  replies_.HoldLastReply(timer_->published().read_time + kPipelineEndGap + kHoldMargin);
+}
+
 // Unless more input arrives.
 MonotonicTime LoadShedder::GetPipelineEndTime() const {
   return timer_->published().read_time + pauses_.GetRequiredPause() + kHoldMargin;
 }
 
 void LoadShedder::EndWaitForInput() {
-  has_unanswered_requests_ = replies_.reply_count() > 0;
+  // That hold must not make a connection count as a multiplexer, or prolong a refusal.
+  const bool was_last_reply_held = std::exchange(is_last_reply_held_, false);
+  const size_t held_count = was_last_reply_held && replies_.IsOnlyLastReplyHeld() ? 1 : 0;
+  has_unanswered_requests_ = replies_.reply_count() > held_count;
   wait_end_time_ = port_.context.runtime.Now();
-  if (refused_slots_.empty()) [[likely]]
+  if (refused_slots_.empty() && !was_last_reply_held) [[likely]]
     return;
-  sent_reply_count_at_wait_end_ = replies_.CountSentReplies();
+  sent_reply_count_at_wait_end_ = replies_.CountSentReplies() + held_count;
   send_time_at_wait_end_ = replies_.last_send_time();
   if (partial_request_bytes_ == 0) replies_.ReleaseHeldReply();
 }
@@ -81,12 +99,7 @@ void LoadShedder::CountPauses(const InputTimes& times) {
     // Any later part of the input has arrived behind an unanswered one.
     pause_sum = std::min(pause_sum, times.last_arrival_time - times.first_arrival_time);
     pause_credit_ = std::min(pause_credit_ + times.pause_sum - pause_sum, kPipelineEndGap);
-    // Refusals answer all requests of a multiplexer at once. If a new pipeline began there, its
-    // slots would stay refused for most of the overload.
-    const bool is_refused_multiplexer =
-        pauses_.IsExhausted() && IsMultiplexer() &&
-        times.first_arrival_time < last_refusal_time_ + kMaxPipelinePauseSum;
-    if (!is_refused_multiplexer) pauses_ = {};
+    if (!IsRefusedMultiplexer(times.first_arrival_time)) pauses_ = {};
   }
   if (times.is_throttled) return;
   pause_credit_ -= std::min(pause_credit_, pause_sum / kPauseCreditDivisor);

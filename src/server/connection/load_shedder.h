@@ -11,8 +11,9 @@
 // The rule of pipeline order in pipeline_refusals.h applies. Such a refusal is never that of a held
 // reply, and it must not hold the replies of a multiplexer, so the states of pipeline_end.h are
 // tracked here. To let an immediate retry through, the last refusal is held until its pipeline
-// ends. More input releases it, and has its first reply held instead. See
-// journal/admission-control.md.
+// ends. More input releases it, and has its first reply held instead. Once a pipeline has used up
+// its pauses, only the last reply is held, so that a client that waits for it makes a pause before
+// its next pipeline. See journal/admission-control.md.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +33,10 @@ class LoadShedder {
   LoadShedder(ClientPort& port, Socket& socket, ReplyQueue& replies, uint64_t client_id);
 
   // Called before each wait for input, when the input arrives, and when the socket returns it.
-  void BeginReceive() { partial_request_bytes_ = socket_.input().size(); }
+  void BeginReceive() {
+    partial_request_bytes_ = socket_.input().size();
+    if (pauses_.IsExhausted()) HoldLastReplyOfRefusedMultiplexer();
+  }
   void EndWaitForInput();
   void EndReceive();
   // Called when a congested port gives the connection its turn.
@@ -64,6 +68,9 @@ class LoadShedder {
 
  private:
   bool IsMultiplexer() const;
+  // True if input that arrives at `time` starts no pipeline, even if every request is answered.
+  bool IsRefusedMultiplexer(MonotonicTime time) const;
+  void HoldLastReplyOfRefusedMultiplexer();
   MonotonicTime GetPipelineEndTime() const;
   bool MayReadDisk(const Request& request) const;
   void CountPauses(const InputTimes& times);
@@ -103,7 +110,8 @@ class LoadShedder {
   uint64_t sent_reply_count_at_wait_end_ = 0;
   MonotonicTime send_time_at_wait_end_;
   bool has_unanswered_requests_ = false;
-  bool was_paused_ = false;  // Before the next batch.
+  bool is_last_reply_held_ = false;  // By HoldLastReplyOfRefusedMultiplexer.
+  bool was_paused_ = false;          // Before the next batch.
   RefusedSlots refused_slots_;
 };
 

@@ -335,6 +335,42 @@ TEST_F(OverloadTest, RefusalDoesNotHoldTheRepliesOfAMultiplexer) {
   EXPECT_EQ(last_reply, "300");
 }
 
+// After 900 ms, its last reply is held until its next request. That must not stop its input.
+TEST_F(OverloadTest, RefusedMultiplexerIsNotStalledByItsHeldReply) {
+  for (const auto& [host, machine] : node_machines_) {
+    if (host != GetPrimary().host) simulation_.network().SetLinkDelay(host, GetPrimary().host, 3ms);
+  }
+  ConnectClients(1);
+  PollingClient& client = clients_.front();
+  for (const auto& [depth, value_bytes] : {std::pair(64, 100), {64, 100'000}, {8, 100'000}}) {
+    ASSERT_EQ(Connect(GetPrimary()).Call("SET c " + std::string(value_bytes, 'v')), "OK");
+    OverloadKey();
+    int request_count = 0;
+    int pending_count = 0;
+    int refusal_count = 0;
+    Duration max_latency{};
+    for (Duration elapsed = 0s; elapsed < 2500ms; elapsed += 1ms) {
+      for (int count = 0; count < 8 && pending_count < depth; ++count, ++pending_count) {
+        ++request_count;
+        client.Send(request_count % 50 == 0 ? "GET b" : request_count % 2 ? "GET c" : "INCR {c}1");
+      }
+      simulation_.RunFor(1ms);
+      while (const auto answer = client.TakeAnswer()) {
+        --pending_count;
+        if (elapsed < 1500ms) continue;
+        refusal_count += answer->reply.starts_with("TRYAGAIN");
+        max_latency = std::max(max_latency, answer->latency);
+      }
+    }
+    EXPECT_GT(refusal_count, 0);
+    EXPECT_LT(max_latency, 50ms) << "depth=" << depth << " value_bytes=" << value_bytes;
+    ReleaseKey();
+    simulation_.RunFor(1s);
+    while (client.TakeAnswer()) {
+    }
+  }
+}
+
 TEST_F(OverloadTest, WritesThatWaitForALockAreDroppedWithTheirConnection) {
   HoldKey();
   TestClient remaining_client = Connect(GetPrimary());

@@ -67,6 +67,14 @@ class PipelineTimingTest : public ClientTest {
     simulation_.RunFor(300ms);
   }
 
+  // Then a write is still unanswered when the next packet arrives.
+  void DelayCommits(Duration link_delay) {
+    for (const auto& [host, machine] : node_machines_) {
+      if (host == GetPrimary().host) continue;
+      simulation_.network().SetLinkDelay(host, GetPrimary().host, link_delay);
+    }
+  }
+
   void ReleaseKey() {
     Connect(GetPrimary()).Call("SCRIPT KILL");
     for (TestClient& waiter : waiters_) waiter.Receive();
@@ -78,11 +86,7 @@ class PipelineTimingTest : public ClientTest {
 };
 
 TEST_F(PipelineTimingTest, OverloadRefusesTheRestOfEachOfManyBackToBackPipelines) {
-  // Then a write is still unanswered when the next packet arrives.
-  for (const auto& [host, machine] : node_machines_) {
-    if (host == GetPrimary().host) continue;
-    simulation_.network().SetLinkDelay(host, GetPrimary().host, 20ms);
-  }
+  DelayCommits(20ms);
   const Commands commands = {"INCR {b}1", "INCR c"};
   TestClient client = Connect(GetPrimary());
   const auto execute_unrefused_pipeline = [&] {
@@ -99,6 +103,27 @@ TEST_F(PipelineTimingTest, OverloadRefusesTheRestOfEachOfManyBackToBackPipelines
     EXPECT_TRUE(std::ranges::is_partitioned(replies, std::not_fn(IsRefusal)));
     execute_unrefused_pipeline();
     ReleaseKey();
+  }
+}
+
+TEST_F(PipelineTimingTest, OverloadRefusesTheRestOfEachPipelineAfterALongOne) {
+  DelayCommits(3ms);
+  OverloadKey();
+  TestClient client = Connect(GetPrimary());
+  const auto execute_pipeline = [&](size_t request_count) {
+    for (size_t index = 0; index < request_count; ++index) {
+      if (index > 0) simulation_.RunFor(1ms);
+      client.Send(index % 100 == 19 ? "INCR b" : "INCR {b}1");
+    }
+    return ReceiveReplies(client, request_count);
+  };
+  for (const size_t long_request_count : {900, 1200}) {
+    execute_pipeline(long_request_count);
+    for (int round = 0; round < 2; ++round) {
+      const Replies replies = execute_pipeline(150);
+      EXPECT_TRUE(IsRefusal(replies[19]));
+      EXPECT_TRUE(std::ranges::is_partitioned(replies, std::not_fn(IsRefusal)));
+    }
   }
 }
 
