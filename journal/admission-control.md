@@ -49,7 +49,11 @@ They cannot be told apart in general. Three rules protect loads that worked befo
 - It takes three multiplexers with a standing backlog. `Promise.all` of a million calls is an
   open-loop overload by every measure, but alone it delays only itself.
 
-So one or two multiplexers that overload a shard get latency instead of refusals, as on Valkey.
+So one or two multiplexers that overload a shard get latency instead of refusals, as on Valkey. So do
+any number that [connect with a large backlog](bug-514-throttled-fleet-stays-behind.md).
+
+A multiplexer's input also gets old while its own batches wait for the disk. For 100 ms after such a
+batch, that age [refuses only disk reads](bug-486-disk-overload-refuses-cached-keys.md).
 
 ## Pipeline order
 

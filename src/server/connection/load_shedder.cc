@@ -133,6 +133,7 @@ bool LoadShedder::DetectAbandonedInput(bool is_paused) {
 bool LoadShedder::JudgeBatch(size_t request_count) {
   if (timer_ == nullptr) return false;
   are_reads_refused_ = false;
+  const bool was_admitted = std::exchange(is_batch_admitted_, false);
   const bool starts_pipeline = std::exchange(starts_pipeline_, false);
   const bool was_paused = std::exchange(was_paused_, false);
   is_batch_refusable_ = starts_pipeline || IsMultiplexer();
@@ -151,7 +152,10 @@ bool LoadShedder::JudgeBatch(size_t request_count) {
   } else if (starts_pipeline) {
     detector.AddSample(now, OverloadDetector::kInput, delay);
   }
+  Duration own_disk_delay{};
   if (IsMultiplexer()) {
+    // Without its reads, the connection soon catches up, unless the loop is overloaded too.
+    if (DetectRecentDiskWait(now, was_admitted) && !was_paused) std::swap(delay, own_disk_delay);
     const Duration commit_delay = EstimateCommitDelay(now);
     delay = std::max(delay, commit_delay);
     // The rest of a burst gets older too, but its client has stopped sending.
@@ -168,12 +172,22 @@ bool LoadShedder::JudgeBatch(size_t request_count) {
   const Duration disk_limit =
       port_.scheduler.WasRecentlyCongested() ? kMaxCongestedDiskDelay : kMaxQueueingDelay;
   const bool is_disk_late =
-      !is_input_late_ && detector.ExceedsDelayLimit(now, disk_delay, disk_limit);
+      !is_input_late_ && (detector.ExceedsDelayLimit(now, disk_delay, disk_limit) ||
+                          detector.ExceedsDelayLimit(now, own_disk_delay, limit));
   // A part of a pipeline is of little use to its client.
   are_reads_refused_ =
       is_disk_late && (IsMultiplexer() || (request_count == 1 && unjudged_bytes_ == 0));
   is_batch_refused_ = is_input_late_ || (is_disk_late && !are_reads_refused_);
-  return is_input_late_ || is_disk_late;
+  is_batch_admitted_ = !is_input_late_ && !is_disk_late;
+  return !is_batch_admitted_;
+}
+
+bool LoadShedder::DetectRecentDiskWait(MonotonicTime now, bool was_admitted) {
+  const uint64_t counter = port_.load_counts.started_count +
+                           port_.context.copy->store.context().value_reads.requested_bytes();
+  const bool has_port_read_disk = std::exchange(disk_read_counter_, counter) != counter;
+  if (was_admitted && has_port_read_disk) disk_wait_end_time_ = now;
+  return now < disk_wait_end_time_ + kMaxQueueingDelay;
 }
 
 bool LoadShedder::MayReadDisk(const Request& request) const {

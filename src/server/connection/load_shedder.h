@@ -7,6 +7,7 @@
 //     each batch.
 //   - On a congested port, all input of a turn is refused if its oldest request is late.
 //   - If only the disk is late, a multiplexer or a single request is refused only if it would read.
+//     That includes input that is late because earlier batches of its connection read the disk.
 //
 // The rule of pipeline order in pipeline_refusals.h applies. Such a refusal is never that of a held
 // reply, and it must not hold the replies of a multiplexer, so the states of pipeline_end.h are
@@ -76,6 +77,9 @@ class LoadShedder {
   void CountPauses(const InputTimes& times);
   void EndRefusals(const InputTimes& times);
   MonotonicTime EstimateArrivalTime() const;
+  // Called once per batch of a multiplexer. True for a short time after one that may have waited
+  // for the disk. `was_admitted` is that of the previous batch.
+  bool DetectRecentDiskWait(MonotonicTime now, bool was_admitted);
   Duration EstimateDiskDelay(MonotonicTime now);
   Duration EstimateCommitDelay(MonotonicTime now);
   OverloadDetector& GetDetector() const;
@@ -90,6 +94,8 @@ class LoadShedder {
   Duration pause_credit_ = kPipelineEndGap;
   PipelinePauses pauses_;  // Of the current pipeline.
   MonotonicTime last_refusal_time_ = MonotonicTime::min();
+  MonotonicTime disk_wait_end_time_ = MonotonicTime::min();
+  uint64_t disk_read_counter_ = 0;  // The port's, at the last DetectRecentDiskWait.
   size_t partial_request_bytes_ = 0;
   // The size of the input at the last receive, and of its part that follows the last batch.
   size_t received_bytes_ = 0;
@@ -98,6 +104,7 @@ class LoadShedder {
   bool is_batch_refusable_ = false;
   bool is_batch_refused_ = false;
   bool are_reads_refused_ = false;  // Of the disk, in the running batch.
+  bool is_batch_admitted_ = false;  // By JudgeBatch, together with its disk reads.
   bool is_request_refused_ = false;
   bool is_turn_refused_ = false;  // So is the rest of the received input.
   bool is_input_late_ = false;    // The loop, and not the disk, is why.

@@ -124,7 +124,14 @@ class OverloadTest : public ClientTest {
     EXPECT_GT(RunLoad(5s, 24 / depth, depth, is_multiplexing).retryable_count, 0);
     const Counts surge = RunLoad(3s, 24 / depth, depth, is_multiplexing);
     EXPECT_GT(surge.read_count, 3 * kDiskIops);
-    EXPECT_GT(surge.refusal_count, surge.read_count);
+    if (is_multiplexing) {
+      // Its cache hits are answered too, so about half of its 7,200 requests are.
+      EXPECT_GT(surge.read_count, 3000);
+      EXPECT_GT(surge.refusal_count, 3 * 3 * kDiskIops);
+      EXPECT_GT(surge.read_count + surge.refusal_count, 6500);
+    } else {
+      EXPECT_GT(surge.refusal_count, surge.read_count);
+    }
     // The wait is predicted for all disks together, and a pipeline waits for the slowest.
     EXPECT_LE(surge.late_count, depth > 1 ? surge.read_count / 5 : 0);
     EXPECT_EQ(surge.retryable_count, 0);
@@ -177,6 +184,32 @@ TEST_F(OverloadTest, OverloadedDiskRefusesOnlyTheRequestsThatWouldReadIt) {
     ASSERT_EQ(client.Call("SET b cached"), "OK");
     ASSERT_EQ(client.Call("GET b"), "cached");
   }
+}
+
+// Bug 486. A connection's input gets old while its batch waits for the disk.
+TEST_F(OverloadTest, OverloadedDiskAnswersTheCachedKeysOfMultiplexers) {
+  WriteColdValues();
+  ConnectClients(8);
+  ASSERT_EQ(Connect(GetPrimary()).Call("SET b cached"), "OK");
+  int cached_count = 0;
+  int cold_count = 0;
+  int refusal_count = 0;
+  // In each second, 6,400 requests are for the cached key, and 1,600 for the others.
+  for (Duration elapsed = 0s; elapsed < 7s; elapsed += 1ms) {
+    for (PollingClient& client : clients_) {
+      client.Send(random_.DrawBelow(5) == 0 ? DrawRead() : "GET b");
+      while (const auto answer = client.TakeAnswer()) {
+        if (elapsed < 5s || answer->latency > 1s) continue;
+        cached_count += answer->reply == "cached";
+        cold_count += answer->reply.size() == 4000;
+        refusal_count += answer->reply.starts_with("TRYAGAIN");
+      }
+    }
+    simulation_.RunFor(1ms);
+  }
+  EXPECT_GT(cached_count, 2 * 6400 * 9 / 10);
+  EXPECT_GT(cold_count, 2 * kDiskIops);
+  EXPECT_GT(refusal_count, 500);
 }
 
 // Their first requests wait for a key, so that the port has started as many as it may.
