@@ -16,7 +16,8 @@ for 30 s. In three runs of three, one survivor ended with three primaries at its
 
 The flag is set after three failed samples in a row, one per second: 90% of the cores in use, a second of reads at 98% of the learned IOPS cap, or a log write that takes 150 ms. The first version used the rate of the last 50 ms and 95%. On VMs that flagged
 every node with two primaries at 70% of capacity, because such a node runs at 87% by design and spills the rest.
-A flagged node gets no primary. It gives one up only if most nodes with comparable load are not flagged. In a cluster that is overloaded everywhere a move
+Reads count only if the node's own clients cause three quarters of the cap, since a node that mostly reads for others is the best target ([bug 514](bug-514-throttled-fleet-stays-behind.md)).
+The planner gives a flagged node no primary. It gives one up only if most nodes with comparable load are not flagged. In a cluster that is overloaded everywhere a move
 would only add a cold cache, and then flag its target.
 
 ## Where it is kept
@@ -41,7 +42,7 @@ Nothing waits for etcd or for a planner, and a wrong or stale view costs those 1
 The outage had been the minimum of two replicas' timers, each with a period of 50 ms. To make up for that, a replica now wakes exactly when the silence reaches 400 ms, and
 repeats a denied first poll after 5 to 15 ms instead of 50 to 150.
 
-A primary that stops, or leaves a slow disk, uses the same assignment.
+A primary that stops, or leaves a slow disk, uses the same assignment. In it, an overloaded node counts as having 1.25 more such shards, or comes last if it has no primary to explain the flag.
 
 ## Moves
 

@@ -45,4 +45,4 @@ shard 1 to 3 points all the time (reasoned).
 
 A copy lends what it has not filled, so a new primary takes memory from its neighbours only as fast as it misses. The first rule lent everything beyond 8/7 of the used bytes. A cache without readers fills only its main queue, so it shrank itself to 43% of its share; the factor is now 3/2.
 
-A planned replacement [warms the successor](peer-reads.md#warming-a-cache). Not built: filling a new primary's cache by scanning its segments for keys with a high count. That would need 7,000 large reads instead of 500,000 small ones, but 20 s or more, and the gates judge the first five.
+A planned replacement [warms the successor](peer-reads.md#warming-a-cache). Any other new primary [scans the segments that it misses most](cache-filling.md).

@@ -37,6 +37,19 @@ the range index, which the meter does not see. After a minute the estimate grows
 | Spilling above 75% | Not a failure, but each node with two primaries sent 1,300 reads/s away while its own disk had 700 to spare | 87% |
 | Leaving out a copy that is being replaced | Reasoned: the fleet loses a disk for the whole replacement | It serves reads if the requester has met a cap |
 
+## In an overload
+
+The rules above compare rates, which fails once every disk is at its cap. In the simulator, 50 serial clients got 1,000 reads/s from three disks of 600 with a token bucket. Linux's throttle hid this, because it
+stalls, and a stalled requester already ignored the rates.
+
+| Step | Reads/s |
+| --- | --- |
+| A copy that is slower than 40 ms stays in use if the local queue is longer, and its reply is awaited for twice that queue's time | 1,000 |
+| A reported utilization decays. It was usually the requester's own burst, and had excluded the copy for 200 ms. | 1,620 to 1,700 |
+| A local queue of over 40 ms counts as a stall | 1,800 |
+
+We expected the first step to be the fix, and it gained nothing alone. With a primary's disk of 100 reads/s, the last step raised the rate from about 700 to the full 1,300.
+
 ## Warming a cache
 
 The first replacement at 8,300 writes/s per shard held for 200 s and then collapsed: the new node inherited two primaries with empty caches, and their p99 reached 13 and 18 s. A sync sends files, so the receiver has seen neither the values nor the writes that would tell which are hot.
@@ -50,7 +63,7 @@ The first replacement at 8,300 writes/s per shard held for 200 s and then collap
 A page is current at one applied address, and the receiver takes an item only if its own record is no newer. The mutation `adopt-stale-cached-value` removes that test. The first version copied the whole cache after every restart, which doubled what a migration's scenario
 test allows its source to send. Now only the successor of a leaving primary takes more than the frequent items.
 
-Still cold: the target of a migration, and the successor in a move that the planner or an operator requests. The second could use the same transfer, but that would delay each such move by up to 20 s. The first
+The target of a migration, and the successor in a move that the planner or an operator requests, start cold and [scan their segments](cache-filling.md). The second could use the same transfer, but that would delay each such move by up to 20 s. The first
 runs had seven moves by the planner in ten minutes, and each lost a cache: reads per request rose from 0.128 to 0.149 after three of them.
 
 ## Result

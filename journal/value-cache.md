@@ -80,3 +80,21 @@ Three things went wrong.
 
 Moving about 0.5 items per request is the policy's CPU cost; the old one moved only what was read near its eviction. A copy without readers no longer copies a written value that is below the threshold.
 Fuller queues (86 to 98% live) gained 0.3 points for more moves, and were not taken. Headers and padding still take 40 of an item's 450 bytes; halving that would gain 0.3 points (reasoned).
+
+## A smaller capacity
+
+A node shrinks its caches when it gets another primary or copy, or when its heap grows. The threshold crosses all priorities within 17 points of occupancy, so after a decrease it exceeded every one. The cleaner then evicted
+the most frequent items with the others, and afterwards the cache admitted everything. The real cache, with 2 million keys of 64 to 1,024 bytes under a Zipf law, after 12 million reads; percent of reads that miss:
+
+| | 120 and 100 MiB in turn | The 50,000 reads after a fall from 120 to 70 MiB | CPU time of that fall |
+| --- | --- | --- | --- |
+| A constant 120 or 70 MiB | 14.0 | 18.5 | |
+| Before | 18.9 | 27.9 | 1 ms |
+| Frequent items are moved out of each dropped chunk | 19.1 | 21.0 | 24 ms |
+| The same, and the cleaner never evicts a frequent item | 17.2 | 19.1 | 35 ms |
+| The threshold may rise by one doubling, and then slowly | 16.4 | 22.9 | 1 ms |
+| The same, and chunks are cleaned instead of dropped | 16.2 | 21.1 | 55 ms |
+| **The threshold settles where a step of the cleaner frees half of its bytes** | 16.5 | 22.4 | As before |
+
+We had blamed the dropped chunks, but saving their frequent items did nothing for a varying capacity, and it stalls the loop. Protecting frequent items failed once most items were frequent: with a count of 3 as the limit,
+a constant capacity missed 16.6%. The fixed rise needs a floor for a cache that was not full, and with values of one size that floor made it worse than before (26.5% against 25.0, and now 21.6).

@@ -12,8 +12,6 @@ constexpr uint64_t kMissesPerCheck = 32;
 constexpr uint64_t kMissesPerHalfLife = uint64_t{1} << 16;
 // Below the utilization at which reads spill to other copies, which then keep it there.
 constexpr double kMinDiskUtilization = 0.75;
-// A full cache's capacity varies by less than this fraction.
-constexpr uint64_t kMinFreeCapacityDivisor = 16;
 // A segment is scanned only after this many misses, and one for each kBytesPerMiss of its size.
 constexpr uint64_t kMinMissCount = 8;
 constexpr uint64_t kBytesPerMiss = kMiB;
@@ -24,8 +22,6 @@ constexpr size_t kConcurrentReadCount = 16;
 constexpr Duration kCapacityPollInterval = 20ms;
 constexpr Duration kCapacityTimeout = 600ms;
 constexpr Duration kRetryDelay = 10s;
-// That of a key which was only written once, so a value that is used displaces it.
-constexpr int kScannedLevel = -4 * AccessClock::kUnitsPerDoubling;
 
 // Each part is one section, or as many as one read covers.
 std::vector<SectionRange> PartitionSections(const SectionList& sections) {
@@ -55,8 +51,7 @@ void CacheFiller::RecordMiss(const KeyEntry& entry) {
 
 bool CacheFiller::ShouldStart() const {
   const StorageContext& context = space_.context();
-  return scope_.empty() && context.peer_values != nullptr &&
-         cache_.CountAdoptableBytes() > cache_.capacity_bytes() / kMinFreeCapacityDivisor &&
+  return scope_.empty() && context.peer_values != nullptr && cache_.IsUnderfilled() &&
          context.peer_values->meter().GetLoad(context.runtime.Now()).utilization >=
              kMinDiskUtilization;
 }
@@ -130,7 +125,7 @@ Task<Status> CacheFiller::ScanSections(SegmentHandle segment, SectionFileRef fil
         KeyEntry* entry = FindUncachedEntry(segment, file, section.slot, record);
         const Result<PutRecord> put = DecodeStoredRecord(bytes, *file, record.file_offset);
         if (entry != nullptr && put && context.hasher.ComputeDigest(put->key) == record.digest) {
-          cache_.Adopt(section.slot, *entry, {put->key, put->value}, kScannedLevel);
+          cache_.Prefill(section.slot, *entry, {put->key, put->value});
         }
       }
     }
@@ -141,7 +136,7 @@ Task<Status> CacheFiller::ScanSections(SegmentHandle segment, SectionFileRef fil
 Task<Status> CacheFiller::WaitForFreeMemory() {
   Runtime& runtime = space_.context().runtime;
   const MonotonicTime deadline = runtime.Now() + kCapacityTimeout;
-  while (cache_.CountAdoptableBytes() == 0) {
+  while (!cache_.HasFreeMemory()) {
     if (runtime.Now() >= deadline) {
       co_return MakeError(ErrorCode::kLimitExceeded, "the value cache is full");
     }

@@ -29,6 +29,8 @@ constexpr uint64_t kProbationDivisor = 8;
 // the main queue. The garbage in the rest bounds how often the cleaner moves an item.
 constexpr int64_t kMinOccupancyPercent = 78;
 constexpr int64_t kMaxOccupancyPercent = 95;
+// The capacity of a full cache varies by less than this percentage.
+constexpr int64_t kUnderfillPercent = 6;
 // Counts halve after this many accesses per cached item.
 constexpr uint64_t kAccessesPerHalfLife = 32;
 // A miss of a key with four recent accesses shows that outdated counts hold the threshold too high,
@@ -249,9 +251,6 @@ void ValueCache::Store(SlotId slot, KeyEntry& entry, Item item, Access access) {
 }
 
 bool ValueCache::Adopt(SlotId slot, KeyEntry& entry, Item item, int level) {
-  if (GetChunkIndex(entry.cache_position) == 0) {
-    level = std::max(level, clock_.GetLevel(entry.cache_position));
-  }
   const ItemHeader header{
       .digest = entry.digest,
       .slot = slot,
@@ -267,10 +266,27 @@ bool ValueCache::Adopt(SlotId slot, KeyEntry& entry, Item item, int level) {
   return true;
 }
 
-uint64_t ValueCache::CountAdoptableBytes() const {
-  // Garbage and probation items may occupy the memory for further chunks.
-  if (memory_bytes() + GetMaxChunkBytes() > capacity_bytes_) return 0;
-  return std::max<int64_t>(-ComputeOccupancyExcess() / 100, 0);
+void ValueCache::Prefill(SlotId slot, KeyEntry& entry, Item item) {
+  int level = kFirstWriteLevel;
+  if (GetChunkIndex(entry.cache_position) == 0) {
+    level = std::max(level, clock_.GetLevel(entry.cache_position));
+  }
+  const ItemHeader header{.digest = entry.digest,
+                          .slot = slot,
+                          .score = clock_.GetScore(level),
+                          .key_size = item.key.size(),
+                          .value_size = item.value.size()};
+  if (!HasFreeMemory() || !IsStorable(header, item)) return;
+  const Position position =
+      AllocateItem(ReachesThreshold(header) ? main_ : probation_, header.GetNeededBytes());
+  if (position == 0) return;
+  entry.cache_position = position;
+  WriteItem(position, header, item);
+}
+
+bool ValueCache::IsUnderfilled() const {
+  return HasFreeMemory() &&
+         -ComputeOccupancyExcess() > kUnderfillPercent * static_cast<int64_t>(capacity_bytes_);
 }
 
 bool ValueCache::IsStorable(const ItemHeader& header, Item item) const {
@@ -376,7 +392,7 @@ void ValueCache::Clean(uint64_t stored_bytes) {
   cleaning_credit_bytes_ +=
       static_cast<int64_t>(std::min(stored_bytes * kCleanedBytesPerStoredByte, kMiB));
   while (cleaning_credit_bytes_ > 0 && memory_bytes() > 0) {
-    const bool is_memory_low = memory_bytes() + 2 * GetMaxChunkBytes() > capacity_bytes_;
+    const bool is_memory_low = !HasFreeMemory();
     if (!is_memory_low && (aging_bytes_ < kCleaningStepBytes || ComputeOccupancyExcess() <= 0))
       break;
     Queue& queue = is_memory_low ? SelectVictimQueue() : main_;

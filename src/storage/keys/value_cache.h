@@ -59,15 +59,18 @@ class ValueCache {
   using ItemVisitor = absl::FunctionRef<bool(SlotId, Item, int)>;
   // One bounded step. Returns false at the end. Items that move meanwhile may be missed.
   bool Scan(ScanCursor& cursor, ItemVisitor visit) const;
-  // Stores the key's current value with an access level of at least `level`, unless it is cached.
-  // Returns false, and evicts nothing, if the cache is full.
+  // Stores the key's current value with another cache's access level, unless it is cached. Returns
+  // false, and evicts nothing, if the cache is full.
   bool Adopt(SlotId slot, KeyEntry& entry, Item item, int level);
-  // The approximate bytes that Adopt accepts until then.
-  uint64_t CountAdoptableBytes() const;
+  // Stores the current value of an uncached key that nobody has asked for, if HasFreeMemory.
+  void Prefill(SlotId slot, KeyEntry& entry, Item item);
+  // False once a further item would start the cleaner.
+  bool HasFreeMemory() const { return memory_bytes() + 2 * GetMaxChunkBytes() <= capacity_bytes_; }
+  // True if the main queue is well below the occupancy at which the cache selects its items.
+  bool IsUnderfilled() const;
 
   // At most 4 GiB are used.
   void SetCapacity(uint64_t capacity_bytes);
-  uint64_t capacity_bytes() const { return capacity_bytes_; }
   uint64_t memory_bytes() const { return probation_.size_bytes + main_.size_bytes; }
 
  private:
