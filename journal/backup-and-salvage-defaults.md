@@ -26,7 +26,7 @@ data is gone after three hours. An age limit has no bound on space. So one more 
 than half. Refusing such a backup was rejected, because a deliberate flush would stop all backups until someone reacts.
 
 That rule first compared file sizes and kept one generation. It now compares live data ([bug 420](bug-420-backup-of-garbage-displaces-the-good-one.md)),
-and keeps one for each shrink ([bug 421](bug-421-second-shrink-keeps-no-backup.md)).
+keeps it until its keys are back, and keeps one for each shrink ([bug 421](bug-421-second-shrink-keeps-no-backup.md)).
 
 The links are made just before the manifest is replaced, so a failed backup adds no generation. The collector shrinks a
 deleted file in steps, which would destroy a link's content, but it already checks the link count first.

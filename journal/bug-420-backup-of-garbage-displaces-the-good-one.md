@@ -19,6 +19,14 @@ command's memory. A size in the checkpoint would be exact for strings, but the r
 **Cost.** One request per part. At a URL the size is in the object's body, which 0.5 never reads, so the archive's own backups need no gate. The `pinkv` command of 0.5
 cannot read a backup directory that 0.6 has written.
 
-**What remains.** A backup stays only until the data has regrown to half of it, as an earlier test requires for the time after a restore.
+**Regrowth.** At first a backup stayed only until the data had regrown to half of it, as an earlier test requires for the time after a restore. New keys then displaced the
+only backup with the deleted ones. Each backup now also has its 64 lowest key digests, which are a uniform sample, and stays until the current one has most of those that
+it can compare. No flag is stored for that: a generation precedes a shrink if a later one has under half of its data, or if it has outlived its successor. Comparing
+the keys of all generations was rejected (reasoned), because a store of sessions would keep an old backup without any deletion.
+
+After a deliberate flush, one generation therefore stays until a later shrink of about its size, or `--keep-generations 0`.
+
+**What remains.** Keys that return under the same names count as restored, whatever their values are. A backup cannot tell those from a restore that later writes have changed.
+`rewritten_keys_displace_backup.py` is the expected failure. Untried: a restore could record in the cluster which backup it has restored.
 
 **Test.** `BackupGenerationsScenario`, for directories and URLs.

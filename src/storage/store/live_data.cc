@@ -1,5 +1,7 @@
 #include "storage/store/live_data.h"
 
+#include <algorithm>
+
 #include "storage/store/store_impl.h"
 
 namespace pinkv {
@@ -22,17 +24,44 @@ Task<Result<LiveDataSize>> SampleSlot(StoreCore& core, SlotId slot, uint64_t sam
       const UnixMillis expiry = table->GetInfo(entry).expiry;
       if (expiry == kAnchorExpiry) return;
       ++visited_count;
-      if (!core.IsExpired(slot, expiry, core.logged_time))
-        sample += {1, DecodeSizeClass(entry.size_class)};
+      if (core.IsExpired(slot, expiry, core.logged_time)) return;
+      ++sample.key_count;
+      sample.byte_count += DecodeSizeClass(entry.size_class);
+      if (sample.key_sample.size() < LiveDataSize::kKeySampleSize) {
+        sample.key_sample.push_back(uint64_t{entry.digest.words[0]} << 32 | entry.digest.words[1]);
+      }
     });
   }
   if (visited_count == 0) co_return sample;
   const uint64_t key_count = core.keys->CountKeys(slot);
   co_return LiveDataSize{sample.key_count * key_count / visited_count,
-                         sample.byte_count / visited_count * key_count};
+                         sample.byte_count / visited_count * key_count,
+                         std::move(sample.key_sample)};
 }
 
 }  // namespace
+
+LiveDataSize& LiveDataSize::operator+=(const LiveDataSize& other) {
+  key_count += other.key_count;
+  byte_count += other.byte_count;
+  key_sample.insert(key_sample.end(), other.key_sample.begin(), other.key_sample.end());
+  std::ranges::sort(key_sample);
+  if (key_sample.size() > kKeySampleSize) key_sample.resize(kKeySampleSize);
+  return *this;
+}
+
+// A full sample says nothing about the digests above its last one.
+bool LiveDataSize::HasMostKeysOf(const LiveDataSize& other) const {
+  const uint64_t max_digest = key_sample.size() < kKeySampleSize ? UINT64_MAX : key_sample.back();
+  size_t compared_count = 0;
+  size_t found_count = 0;
+  for (const uint64_t digest : other.key_sample) {
+    if (digest > max_digest) break;
+    ++compared_count;
+    if (std::ranges::binary_search(key_sample, digest)) ++found_count;
+  }
+  return other.key_sample.empty() || 2 * found_count > compared_count;
+}
 
 Task<Result<LiveDataSize>> EstimateLiveData(Store& store, SlotSet slots) {
   StoreCore& core = store.impl().core_;

@@ -5,7 +5,6 @@
 #include <charconv>
 #include <filesystem>
 #include <optional>
-#include <ranges>
 #include <set>
 
 #include "storage/files/file_removal.h"
@@ -32,6 +31,22 @@ bool IsLarger(const BackupGeneration& first, const BackupGeneration& second, dou
   if (!first.live_size || !second.live_size) return exceeds(first.size_bytes, second.size_bytes);
   return exceeds(first.live_size->key_count, second.live_size->key_count) ||
          exceeds(first.live_size->byte_count, second.live_size->byte_count);
+}
+
+// Whether the data has shrunk after `generations[index]`, and regrown with other keys. Only a
+// shrink makes a generation outlive its successor.
+bool HasUnrestoredKeys(std::span<const BackupGeneration> generations, size_t index,
+                       const BackupGeneration& current) {
+  const BackupGeneration& generation = generations[index];
+  const std::span later_generations = generations.subspan(index + 1);
+  if (later_generations.empty() || !generation.live_size) return false;
+  const bool has_shrunk =
+      later_generations.front().number != generation.number + 1 ||
+      std::ranges::any_of(later_generations, [&](const BackupGeneration& later) {
+        return later.live_size && IsLarger(generation, later, kShrinkRatio);
+      });
+  return has_shrunk &&
+         !(current.live_size && current.live_size->HasMostKeysOf(*generation.live_size));
 }
 
 struct GenerationEntry {
@@ -154,9 +169,11 @@ std::vector<uint32_t> SelectKeptGenerations(std::span<const BackupGeneration> ge
   if (count == 0) return {};
   std::vector<uint32_t> numbers;
   std::vector<BackupGeneration> later_large_generations;
-  for (const BackupGeneration& generation : generations | std::views::reverse) {
+  for (size_t index = generations.size(); index-- > 0;) {
+    const BackupGeneration& generation = generations[index];
     const bool precedes_shrink =
-        IsLarger(generation, current, kShrinkRatio) &&
+        (IsLarger(generation, current, kShrinkRatio) ||
+         HasUnrestoredKeys(generations, index, current)) &&
         std::ranges::all_of(later_large_generations, [&](const BackupGeneration& later) {
           return IsLarger(generation, later, kDistinctSizeRatio);
         });

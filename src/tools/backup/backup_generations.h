@@ -39,9 +39,9 @@ Task<Result<std::vector<BackupGeneration>>> ListGenerations(Runtime& runtime,
 Task<Status> SaveGeneration(BackupEnvironment& environment, std::string backup_directory,
                             BackupManifest manifest);
 
-// The numbers of the newest `count` of `generations`. Unless that is 0, also of each that has
-// over twice the keys or bytes of `current`, as before a mass deletion, unless a later one of those
-// has about as many.
+// The numbers of the newest `count` of `generations`. Unless that is 0, also of each from
+// before a mass deletion: it has over twice the keys or bytes of `current`, or had them of a later
+// backup and `current` lacks most of its keys. A later one of those with about as many replaces it.
 std::vector<uint32_t> SelectKeptGenerations(std::span<const BackupGeneration> generations,
                                             uint32_t count, const BackupGeneration& current);
 

@@ -106,6 +106,43 @@ TEST_P(BackupGenerationsScenario, EachShrinkKeepsTheBackupBeforeIt) {
   EXPECT_THAT(ListKeptNumbers(), ElementsAre(1, 4, 7, 9));
 }
 
+TEST_P(BackupGenerationsScenario, BackupBeforeAShrinkStaysUntilItsKeysHaveReturned) {
+  WriteKeys(500);
+  RunBackups(2);
+  DeleteKeys(0, 500);
+  RunBackups(1);
+  for (int index = 1000; index < 1600; ++index) {
+    scenario_.CallPrimary({"SET", MakeKey(index), MakeRandomBytes(index, 200)});
+  }
+  RunBackups(4);
+  EXPECT_THAT(ListKeptNumbers(), ElementsAre(2, 6));
+  WriteKeys(500);
+  RunBackups(1);
+  EXPECT_THAT(ListKeptNumbers(), ElementsAre(7));
+}
+
+// Bug 420, an expected failure of tests/known_bugs.
+TEST_P(BackupGenerationsScenario, DISABLED_BackupBeforeAShrinkOutlivesKeysWithTheSameNames) {
+  WriteKeys(500);
+  RunBackups(1);
+  DeleteKeys(0, 500);
+  RunBackups(1);
+  WriteKeys(500, /*value_bytes=*/190);
+  RunBackups(3);
+  EXPECT_THAT(ListKeptNumbers(), ElementsAre(1, 4)) << "the backup before the deletion is gone";
+}
+
+TEST_P(BackupGenerationsScenario, TurnoverOfKeysWithoutAShrinkKeepsNoFurtherBackup) {
+  for (int round = 0; round < 4; ++round) {
+    for (int index = 100 * round; index < 100 * (round + 1); ++index) {
+      scenario_.CallPrimary({"SET", MakeKey(index), "value"});
+    }
+    if (round > 0) DeleteKeys(100 * (round - 1), 100 * round);
+    RunBackups(1);
+  }
+  EXPECT_THAT(ListKeptNumbers(), ElementsAre(3));
+}
+
 TEST_P(BackupGenerationsScenario, SteadyDataKeepsOnlyTheRequestedGeneration) {
   for (int round = 0; round < 4; ++round) {
     WriteKeys(500);
