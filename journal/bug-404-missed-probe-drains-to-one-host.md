@@ -20,11 +20,15 @@ A placement on one host also tells the primary that one host is intended.
   shard on one host after the same missed probe, and `migrate` accepted it. A resize that
   drains all other hosts [is exempt](bug-547-resize-waits-for-its-own-drain.md).
 
-A drain of a node that does not answer waits for nobody. Its shard may be stalled, and two silent
-nodes of one host look like the dead host for which the command exists. The first plan was to wait for
-`is_down` there too, but that flag takes five minutes by default.
+The drain of a node that does not answer at first waited for nobody. Its shard may be stalled, and two
+silent nodes of one host look like the dead host for which the command exists. But the operator has
+given up only the named node, and one missed probe of its neighbor then put acknowledged writes on one
+host. That drain now waits too, but only where it would reduce a shard to one host. A short timeout was
+rejected (reasoned), because a longer pause defeats it. `replace-node` of a silent node still does not
+wait, since it names its target.
 
 **Cost.** With a dead neighbor, the drain of a live node starts up to half of `repair-delay` later.
+If one of two hosts dies, its shards resume only once all of its nodes are drained or marked as down.
 While no second host has room for a new shard, slots of shards on several hosts do not move to it.
 
-**Tests.** The four tests of `SilentReceiverScenario`.
+**Tests.** The tests of `SilentReceiverScenario`.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/metadata/failure_domains.h"
 #include "cluster/placement/domain_spread.h"
 #include "cluster/placement/node_selection.h"
 
@@ -205,9 +206,13 @@ std::optional<std::string> FindSilentReceiver(const ClusterView& view,
                                               const OperationRecord& operation,
                                               const PlacementRecord& placement,
                                               const std::string& target) {
-  if (IsOldNodeUnreachable(view, operation)) return std::nullopt;
+  const bool is_repair = IsOldNodeUnreachable(view, operation);
+  if (is_repair && operation.type != OperationType::kDrainNode) return std::nullopt;
   const auto keeps_spread = [&](const std::string& node) {
-    return DoesMoveKeepSpread(view, placement, operation.source_node, node);
+    if (!is_repair) return DoesMoveKeepSpread(view, placement, operation.source_node, node);
+    std::vector<std::string> nodes = placement.nodes;
+    std::ranges::replace(nodes, operation.source_node, node);
+    return CountHosts(view, nodes) > 1 || CountHosts(view, placement.nodes) == 1;
   };
   for (const std::string& node : ListSilentNodes(view, operation)) {
     if (!placement.HasNode(node) && keeps_spread(node) && !keeps_spread(target)) return node;

@@ -32,8 +32,9 @@ std::map<std::string, ShardId> FindAwaitedNodes(const ClusterView& view,
 
 // The nodes that a drain or a replacement avoids only because they have not answered.
 std::vector<std::string> ListSilentNodes(const ClusterView& view, const OperationRecord& operation);
-// One of them that, unlike `target`, would keep the hosts and zones of `placement` distinct. While
-// the old node answers, the move waits until that node does too, or is marked as down.
+// One of them that, unlike `target`, would keep the hosts and zones of `placement` distinct. The
+// move waits until that node answers, is drained or is marked as down. If the old node is silent
+// too, only a drain waits, and only to keep the placement on several hosts.
 std::optional<std::string> FindSilentReceiver(const ClusterView& view,
                                               const OperationRecord& operation,
                                               const PlacementRecord& placement,

@@ -317,11 +317,13 @@ std::string DescribeAwaitedCopy(const ClusterView& view, const NodeReports& repo
 
 // Empty unless the drain or replacement has copies left to place, and may wait for a silent node.
 std::string DescribeSilentReceivers(const ClusterView& view, const OperationRecord& operation) {
-  const std::vector<std::string> nodes = ListSilentNodes(view, operation);
+  std::vector<std::string> nodes = ListSilentNodes(view, operation);
+  std::erase(nodes, operation.source_node);
   const auto has_old_node = [&](const auto& entry) {
     return entry.second.record.HasNode(operation.source_node);
   };
-  if (nodes.empty() || IsOldNodeUnreachable(view, operation) ||
+  if (nodes.empty() ||
+      (IsOldNodeUnreachable(view, operation) && operation.type != OperationType::kDrainNode) ||
       std::ranges::none_of(view.placements, has_old_node)) {
     return {};
   }

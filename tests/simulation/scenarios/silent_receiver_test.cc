@@ -77,6 +77,28 @@ TEST(SilentReceiverScenario, DrainWaitsForTheNodeThatKeepsTheVotersOnTwoHosts) {
   }
 }
 
+TEST(SilentReceiverScenario, DrainOfADeadNodeWaitsUntilItsSilentNeighborAnswersOrIsDrained) {
+  for (const bool is_host_lost : {false, true}) {
+    SilentReceiverScenario scenario(fmt::format("dead node, host lost {}", is_host_lost));
+    scenario.voter->Crash();
+    scenario.spare->Crash();
+    scenario.SubmitAdminCommand({"drain-node", scenario.voter->name()});
+    scenario.ExpectVotersOnBothHostsFor(20s);
+    EXPECT_THAT(scenario.RunAdminCommand({"status"}),
+                HasSubstr("marked as down: " + scenario.spare->name()));
+
+    if (is_host_lost) {
+      scenario.SubmitAdminCommand({"drain-node", scenario.spare->name()});
+      scenario.RunFor(10s);
+    } else {
+      scenario.spare->Start();
+      scenario.ExpectVotersOnBothHostsFor(20s);
+      EXPECT_TRUE(scenario.GetShard(kShard).HasVoterOn(scenario.spare->name()));
+    }
+    EXPECT_EQ(scenario.CallPrimary({"SET", "key", "value"}), R"("OK")");
+  }
+}
+
 TEST(SilentReceiverScenario, ReplacementOntoTheOtherHostIsRefused) {
   SilentReceiverScenario scenario("replacement beside a silent node");
   scenario.spare->Crash();
