@@ -15,15 +15,20 @@ one of these holds:
 
 - The other voters can seal without it, so their highest log has all its writes, and a second complete
   copy has reached that log. This is the ordinary replacement of a disk, and takes a round trip or two.
-- The other voters can seal, but only one copy is complete, and it has a damaged file. No sync from it
-  can finish while its repair waits for the missing voter. The first version lacked this case, which
-  brought back the outage of bug 40.
 - It is no voter any more, as after a demotion or `recover-shard`.
 - An operator has declared the disk lost. `drain-node --disk-lost` now accepts a running node for
   the copies that it reports with `copy_missing`, and the node does not withdraw those. At first
   only the placeholder of a declaration ended the wait, which needs two open copies. A sole complete
   primary then waited forever, so the node now also acts on the declaration if the others can seal.
   The running node [is not drained](bug-545-declaration-retires-a-replaced-node.md).
+
+If only one copy is complete and it has a damaged file, no sync from it can finish while its repair
+waits for the missing voter. The first version lacked this case, which brought back the outage of bug
+40. The second replaced the voter at once there, so a rollback of the sole copy before the first sync
+had ended lost writes that the unmounted volume had. The node now only adds the shard to its record's
+`unawaited_shards`. The repair goes on without it, and the voter keeps its place in the seal rule until
+the sync has made a second copy. Without a third running node, that takes a declaration, as it does
+without damage. A sole copy of version 0.5 ignores the field, and needs the declaration too.
 
 The mount point may hold an earlier copy of the same shard, from an earlier start without the volume.
 That one would supersede the voter too, so it is closed and waits as a retained copy. Leaving it in
@@ -40,10 +45,7 @@ place would hide it from `recover-shard`, which lists only open and retained cop
 one disk, now stops the shard until an operator declares the loss. The simulator's operator does that
 after 20 s, once all faults have ended.
 
-**Remainder.** In that second case, a rollback of the sole copy before the first sync ends loses writes
-that the unmounted volume has.
-
 **Tests.** `MissingDataScenario.ShardWaitsForAVolumeThatIsMountedLate`,
 `EarlierCopyDoesNotSupersedeAVoterThatIsNotMounted`, `DeclarationEndsTheWaitWhileTheNodeRuns`,
-`SoleCopyReplacesAMissingVoterOnlyAfterADeclaration` and
+`SoleCopyReplacesAMissingVoterOnlyAfterADeclaration`, `DamageOnTheSoleCopyDoesNotReplaceAMissingVoter` and
 `DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun`.

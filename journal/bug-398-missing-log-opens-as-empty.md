@@ -24,8 +24,16 @@ contain "log", so that the pattern that removes the segments spares it.
 
 **Cost.** One file creation and one directory sync for each log, for which no commit waits.
 
-**Remainder.** The log of a crashed node of version 0.5 has neither record until a later version has
-opened it once.
+**After a crash of version 0.5** there is neither record. But a new, a salvaged and a just-synced copy
+becomes a voter only later, by a membership record in its own log. So a copy without a segment whose
+checkpoint lists it as a voter is corrupt too. The first version stopped there, and two replicas that
+were promoted after their last checkpoints still elected one of them. So etcd's voters count too, in the
+checkpoint's epoch. A checkpoint of an earlier epoch [stops the election](bug-403-rollback-of-all-volumes.md).
 
-**Tests.** `MissingDataScenario.CopiesWithoutTheirLogsServeNothing` and
-`OrderlyStopRevealsADeletedLogWithoutAMarker`.
+That check has a false positive (reasoned): a voter that restarts before it has stored any batch since
+its sync, not even that of its promotion. It is closed and synced again. The check needs the logged
+membership of format level 5, so it misses a crashed node whose upgrade from 0.4 had not ended.
+
+**Tests.** `MissingDataScenario.CopiesWithoutTheirLogsServeNothing`,
+`OrderlyStopRevealsADeletedLogWithoutAMarker`, `CheckpointRevealsADeletedLogWithoutAMarkerAfterACrash` and
+`EtcdRevealsADeletedLogOfARecentlyPromotedVoter`.

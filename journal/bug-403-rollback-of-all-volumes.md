@@ -26,9 +26,23 @@ The epoch of a recovery is in no log, and a recovery resets the address, so both
 **Cost.** After a restore of all volumes, each shard that has had an election or a migration since
 needs `recover-shard`. Until then its voters keep trying, and each attempt reserves an epoch in etcd.
 
-**Remainder.** A rollback over plain writes leaves no trace in etcd. Nor does one of a source that
-stopped between the target's publication and its own: that source still drops the slots, while the
-target stops and reports it.
+**Between the two publications.** The target publishes first. A source that stopped before its own
+publication left no address in etcd, so after the rollback it still dropped the slots. The handoff's
+reply now has the source's commit position. The target logs it with the activation and publishes it with
+its claim, and it counts like the source's own address while both routes claim the slots. That needs
+format level 6, and no further request or commit.
 
-**Tests.** `MissingDataScenario.RollbackOfAllVolumesToBeforeAMigrationStopsBothShards` and
+| Option (reasoned) | Verdict |
+| --- | --- |
+| The source publishes first | The slots' new route would wait for the source, and for its failover |
+| The target raises the source's address in the same transaction | Concurrent migrations of one source would conflict |
+| The position stays in the target's memory | A failover before its publication would lose it |
+| The elected source refuses to drop | It cannot tell a rollback from a recovery, and `recover-shard` would see nothing to recover |
+
+**Remainder.** A rollback over plain writes leaves no trace in etcd. No fix is possible while etcd stays
+off the data path: the volumes and etcd are then in the state of a cluster that lost power at the snapshot,
+which must start.
+
+**Tests.** `MissingDataScenario.RollbackOfAllVolumesToBeforeAMigrationStopsBothShards`,
+`RollbackOverAMigrationThatOnlyItsTargetHasPublishedStopsTheSource` and
 `RollbackOfAllVolumesToBeforeAFailoverStopsTheShard`.

@@ -81,7 +81,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeRecord, name, seed_endpoint,
                                                 is_disk_low, is_disk_full, secret_proof,
                                                 is_disk_failed, is_overloaded, lost_copies, host_id,
                                                 boot_id, stop_id, max_copy_count, is_memory_low,
-                                                is_cpu_starved, stolen_cpu_percent, start_id)
+                                                is_cpu_starved, stolen_cpu_percent, start_id,
+                                                unawaited_shards)
 
 // An array, because every listing of the prefix includes all reservations.
 void to_json(Json& output, const PortReservation& reservation) {
@@ -141,14 +142,18 @@ void from_json(const Json& nlohmann_json_j, PlacementRecord& nlohmann_json_t) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotClaim, slots, generation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffPosition, source, epoch, address)
 
 void to_json(Json& nlohmann_json_j, const RoutingRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, id, claims, address)
   if (!nlohmann_json_t.saved_claims.empty()) NLOHMANN_JSON_TO(saved_claims)
+  if (!nlohmann_json_t.handoff_positions.empty()) NLOHMANN_JSON_TO(handoff_positions)
 }
 void from_json(const Json& nlohmann_json_j, RoutingRecord& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, id, claims, address)
   nlohmann_json_t.saved_claims = nlohmann_json_j.value("saved_claims", std::vector<SlotClaim>{});
+  nlohmann_json_t.handoff_positions =
+      nlohmann_json_j.value("handoff_positions", std::vector<HandoffPosition>{});
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlotMove, source, target, slots, bytes, migration)

@@ -106,6 +106,8 @@ struct NodeRecord {
   uint32_t stolen_cpu_percent = 0;
   // Random for each process that registers the name. Version 0.5 resets it to 0.
   uint64_t start_id = 0;
+  // Repairs of these shards do not wait for the node's voter. See supervision/missing_voter.h.
+  std::vector<ShardId> unawaited_shards{};
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -265,6 +267,15 @@ struct SlotClaim {
   bool operator==(const SlotClaim&) const = default;
 };
 
+// A committed position in the log of `source`, at or after one of its handoffs.
+struct HandoffPosition {
+  ShardId source;
+  Epoch epoch;
+  LogAddress address;
+
+  bool operator==(const HandoffPosition&) const = default;
+};
+
 // A shard's part of the routing map; it follows the shard's log. A slot is routed to the claim with
 // the highest generation.
 struct RoutingRecord {
@@ -274,6 +285,8 @@ struct RoutingRecord {
   // What the shard claimed before `pinkv recover-etcd`, until those slots are claimed again. They
   // route nothing, because they may be outdated. See migration/ownership_repair.h.
   std::vector<SlotClaim> saved_claims;
+  // Of the handoffs behind `claims` that their sources had not published. Format level 6.
+  std::vector<HandoffPosition> handoff_positions{};
 
   bool IsPublished() const { return !claims.empty() || address != LogAddress{}; }
 };

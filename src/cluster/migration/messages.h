@@ -227,6 +227,7 @@ struct HandoffOutcome {
   UnixMillis logged_time = 0;
   // If the source's time has gone back since, a floor has the earlier one.
   std::optional<ExpiryState> expiry_state;
+  std::optional<HandoffPosition> position{};  // Requires format level 6.
 
   void EncodeTo(std::string& output) const { EncodeTrimmed<2>(output, *this); }
 };

@@ -119,7 +119,7 @@ Task<> Migrator::DispatchRequest(Request request, std::unique_ptr<PeerConnection
     Result<HandoffOutcome> decision = MakeError(
         ErrorCode::kUnavailable, "{} has not applied handoff {}", context_.GetName(), request.id);
     if (const Handoff* handoff = GetCommittedState().FindHandoff(request.id)) {
-      decision = MakeHandoffOutcome(context_.store, handoff->generation);
+      decision = MakeHandoffOutcome(context_, handoff->generation);
     }
     co_await connection->Reply(std::move(decision));
   } else if (!primary_tasks_) {

@@ -96,6 +96,17 @@ bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff) {
   });
 }
 
+std::vector<HandoffPosition> ListUnpublishedHandoffs(const ClusterView& view,
+                                                     const MigrationState& state) {
+  std::vector positions = state.handoff_positions.value_or(std::vector<HandoffPosition>());
+  std::erase_if(positions, [&](const HandoffPosition& position) {
+    const auto route = view.routes.find(position.source);
+    return route == view.routes.end() || route->second.record.address >= position.address ||
+           GetShardRecord(view, position.source).recovery_epoch >= position.epoch;
+  });
+  return positions;
+}
+
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,
                                           const std::vector<SlotClaim>& claims) {
   if (!view.routes.contains(shard)) return {};

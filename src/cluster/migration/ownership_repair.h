@@ -17,6 +17,10 @@ bool AreAllRoutesPublished(const ClusterView& view);
 // of the handoff's generation or a later one therefore proves that the target has activated it.
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);
 
+// The handoff positions in `state` that the routes of their sources have not reached.
+std::vector<HandoffPosition> ListUnpublishedHandoffs(const ClusterView& view,
+                                                     const MigrationState& state);
+
 // The parts of the published claims of `shard` that route slots to it, but that `claims` lacks.
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,
                                           const std::vector<SlotClaim>& claims);

@@ -22,8 +22,13 @@ Status CheckRecordsSurvive(const EpochHistory& history, Epoch epoch, LogAddress 
 
 }  // namespace
 
-HandoffOutcome MakeHandoffOutcome(const Store& store, std::optional<uint64_t> generation) {
-  return {generation, store.logged_time(), store.expiry_state().ToOptional()};
+HandoffOutcome MakeHandoffOutcome(const CopyContext& context, std::optional<uint64_t> generation) {
+  const Store& store = context.store;
+  std::optional<HandoffPosition> position;
+  if (generation && context.cluster.view()->IsFormatLevel6Enabled()) {
+    position = {context.shard, store.applied().epoch, store.commit_address()};
+  }
+  return {generation, store.logged_time(), store.expiry_state().ToOptional(), position};
 }
 
 SlotSet LimitRunRanges(const SlotSet& slots) {
@@ -98,7 +103,7 @@ Task<> SlotExporter::ServeTail(TailRequest request, bool accepts_uncommitted,
   if (is_authorized()) authorized_streams_.erase(id);
   if (generation) {
     log_.context().store.leases().ReleaseLease(LeaseId{id.value});
-    co_await connection.Reply<TailMessage>(MakeHandoffOutcome(log_.context().store, *generation));
+    co_await connection.Reply<TailMessage>(MakeHandoffOutcome(log_.context(), *generation));
   } else {
     co_await connection.Reply<TailMessage>(std::unexpected(generation.error()));
   }
@@ -113,7 +118,7 @@ Task<Result<HandoffOutcome>> SlotExporter::Decide(ImportId id) {
     generation = handoff->generation;
   }
   CO_RETURN_IF_ERROR(co_await log_.WaitForCommit());
-  co_return MakeHandoffOutcome(log_.context().store, generation);
+  co_return MakeHandoffOutcome(log_.context(), generation);
 }
 
 Task<> SlotExporter::Answer(HandoffOutcomeRequest request,

@@ -12,7 +12,7 @@ namespace pinkv {
 // Several steps of a run take time on the loop for each slot range in each file.
 inline constexpr size_t kMaxRunRangeCount = 1024;
 
-HandoffOutcome MakeHandoffOutcome(const Store& store, std::optional<uint64_t> generation);
+HandoffOutcome MakeHandoffOutcome(const CopyContext& context, std::optional<uint64_t> generation);
 
 // The first ranges of `slots`, as many as one run may have.
 SlotSet LimitRunRanges(const SlotSet& slots);

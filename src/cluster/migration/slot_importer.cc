@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/membership/seal_rule.h"
+#include "cluster/migration/ownership_repair.h"
 #include "cluster/migration/slot_exporter.h"
 #include "cluster/migration/tail_pacer.h"
 
@@ -268,8 +269,14 @@ Task<Status> SlotImporter::Activate(HandoffOutcome decision) {
   CO_RETURN_IF_ERROR(context_.store.AppendSourceTime(
       log_.pending().state.incoming.value().slots,
       {decision.logged_time, decision.expiry_state.value_or(ExpiryState{})}));
-  CO_RETURN_IF_ERROR(log_.Append(
-      [&](Ownership& ownership) { return ownership.ActivateImport(*decision.generation); }));
+  CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
+    if (decision.position) {
+      auto& positions = ownership.state.handoff_positions;
+      positions = ListUnpublishedHandoffs(*context_.cluster.view(), ownership.state);
+      positions->push_back(*decision.position);
+    }
+    return ownership.ActivateImport(*decision.generation);
+  }));
   context_.runtime.ReachProbe("migration.activating");
   co_return co_await log_.WaitForLastAppend();
 }

@@ -61,9 +61,13 @@ bool IsDamage(const Error& error) {
   return IsMediaError(error) || error.code == ErrorCode::kDataLoss;
 }
 
-// True once the operator or the repair delay has given the node up.
-bool IsNodeAbandoned(const ClusterView& view, const std::string& node) {
-  return view.HasNodeFlag(node, &NodeRecord::is_lost) ||
+// True once the operator or the repair delay has given the node up, or the node has found its voter
+// of `shard` missing.
+bool IsNodeAbandoned(const ClusterView& view, const std::string& node, ShardId shard) {
+  const auto entry = view.nodes.find(node);
+  return (entry != view.nodes.end() &&
+          std::ranges::count(entry->second.record.unawaited_shards, shard) > 0) ||
+         view.HasNodeFlag(node, &NodeRecord::is_lost) ||
          (view.HasNodeFlag(node, &NodeRecord::is_down) &&
           view.HasNodeFlag(node, &NodeRecord::is_retired));
 }
@@ -253,7 +257,8 @@ Task<Result<MemberCandidates>> RepairService::FetchCandidates(MemberInterval int
       CO_RETURN_IF_ERROR(CheckRunning());
     } while (reply && reply->bytes.empty() && runtime_.Now() < deadline);
     if (!reply) {
-      if (!peer.is_voter || IsNodeAbandoned(*context_->cluster.view(), peer.node)) continue;
+      if (!peer.is_voter || IsNodeAbandoned(*context_->cluster.view(), peer.node, context_->shard))
+        continue;
       co_return MakeError(ErrorCode::kUnavailable, "{} cannot supply the data: {}", peer.node,
                           reply.error());
     }
@@ -287,7 +292,8 @@ Status RepairService::CheckPlacementWasAsked(const std::set<std::string>& asked_
   if (placement == view->placements.end()) return {};
   for (const std::string& node : placement->second.record.nodes) {
     if (node == context_->self.node || asked_nodes.contains(node) ||
-        view->HasNodeFlag(node, &NodeRecord::is_retired) || IsNodeAbandoned(*view, node)) {
+        view->HasNodeFlag(node, &NodeRecord::is_retired) ||
+        IsNodeAbandoned(*view, node, context_->shard)) {
       continue;
     }
     return MakeError(ErrorCode::kUnavailable,
@@ -343,7 +349,9 @@ std::optional<std::string> RepairService::FindAbsentNode() const {
   if (shard == view->shards.end() || placement == view->placements.end()) return std::nullopt;
   for (const std::string& node : placement->second.record.nodes) {
     if (view->HasNodeFlag(node, &NodeRecord::is_retired)) continue;
-    if (!IsCurrentVoterOn(shard->second.record, node) || IsNodeAbandoned(*view, node)) return node;
+    if (!IsCurrentVoterOn(shard->second.record, node) ||
+        IsNodeAbandoned(*view, node, context_->shard))
+      return node;
   }
   return std::nullopt;
 }
@@ -405,7 +413,8 @@ Task<Result<RepairReply>> RepairService::AskPeers(Subject subject,
     if (reply) {
       CombineDamage(damage, *reply);
       damaged.push_back(std::move(*reply));
-    } else if (peer.is_voter && !IsNodeAbandoned(*context_->cluster.view(), peer.node)) {
+    } else if (peer.is_voter &&
+               !IsNodeAbandoned(*context_->cluster.view(), peer.node, context_->shard)) {
       const bool is_miss = reply.error().code == ErrorCode::kNotFound;
       voter_error = Error{is_miss ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                           fmt::format("{} cannot supply the data: {}", peer.node, reply.error())};

@@ -130,10 +130,16 @@ Task<Duration> UpdateOwnRecord(NodeLoop& loop, uint64_t remote_copy_bytes, bool 
   // Another process has taken over the name.
   if (record.seed_endpoint != node.info.seed_endpoint) co_return kPollInterval;
   // For any other copy, the node was only paused or cut off.
+  const std::vector<ConditionReport> conditions = node.conditions.ListRaised();
   const std::vector<CopyId> missing_copies =
-      ListMissingCopies(*loop.cluster.view(), record.name, node.conditions.ListRaised());
+      ListMissingCopies(*loop.cluster.view(), record.name, conditions);
   std::erase_if(record.lost_copies,
                 [&](CopyId copy) { return std::ranges::count(missing_copies, copy) == 0; });
+  std::erase_if(record.unawaited_shards, [&](ShardId shard) {
+    return std::ranges::none_of(conditions, [&](const ConditionReport& condition) {
+      return condition.name == kMissingCopyCondition && condition.shard == shard;
+    });
+  });
   record.stop_id = 0;
   record.is_stopping = is_stopping;
   record.is_disk_failed = node.is_disk_failed;

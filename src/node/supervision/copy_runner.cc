@@ -2,11 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/logging.h"
 #include "cluster/clock/clock_monitor.h"
 #include "cluster/election/load_publisher.h"
+#include "cluster/membership/shard_metadata.h"
+#include "cluster/migration/source_shard.h"
 #include "cluster/peer_reads/peer_reads.h"
 #include "cluster/repair/startup_fetcher.h"
 #include "node/admin/admin_client.h"
@@ -99,6 +102,26 @@ Status CheckStoppedLogExists(const NodeState& node, const Store& store,
                    options.store.directory, stop->durable_address);
 }
 
+// A crash of version 0.5 leaves no stop record either. But a copy becomes a voter after its sync or
+// salvage, by a record in its own log. etcd has a promotion that follows the last checkpoint.
+Status CheckVoterHasLog(const ClusterView& view, const Store& store, const CopyOptions& options) {
+  if (store.state() != StoreState::kComplete || !store.log().ListRecoverySegments({}).empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto membership, FindLoggedMembership(store));
+  if (!membership) return {};
+  const ShardRecord& record = GetShardRecord(view, options.identity.shard);
+  const auto is_this_voter = [&](const Member& member) {
+    return member.is_voter && member.copy == options.identity.id;
+  };
+  if (std::ranges::none_of(membership->members, is_this_voter) &&
+      (record.epoch != membership->epoch || std::ranges::none_of(record.members, is_this_voter))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kCorruption, "the files *.log of {} are missing; it has been a voter",
+                   options.store.directory);
+}
+
 // Only the first opening has it, because a later one may have promised more.
 std::optional<StoppedCopy> TakeProvableStop(NodeState& node, CopyId copy, const Store& store) {
   std::optional<StoppedCopy> stop = node.closed_copies.TakeStop(copy);
@@ -133,6 +156,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   // Store::Open creates an empty store if the directory has vanished since the supervisor's check.
   CO_RETURN_IF_ERROR(co_await DataDirectory::CheckIdentityExists(runtime, options.store.directory));
   CO_RETURN_IF_ERROR(CheckStoppedLogExists(node, *store, options));
+  CO_RETURN_IF_ERROR(CheckVoterHasLog(*loop.cluster.view(), *store, options));
   store->context().files.set_writes_salted_files(true);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));

@@ -58,6 +58,17 @@ bool IsDeclaredLost(const NodeLoop& loop, const Member* voter) {
          std::ranges::count(nodes.at(voter->node).record.lost_copies, voter->copy) > 0;
 }
 
+// After a failure, the next poll repeats it.
+Task<> MarkVoterAsUnawaited(NodeLoop& loop, ShardId shard) {
+  const auto view = loop.cluster.view();
+  const auto node = view->nodes.find(loop.node.options.name);
+  if (node == view->nodes.end()) co_return;
+  auto [record, revision] = node->second;
+  if (std::ranges::count(record.unawaited_shards, shard) > 0) co_return;
+  record.unawaited_shards.push_back(shard);
+  (void)co_await SwapRecord(*loop.metadata, record, revision);
+}
+
 }  // namespace
 
 const Member* FindMissingVoter(const NodeLoop& loop, ShardId shard,
@@ -91,8 +102,6 @@ Task<> WaitUntilMissingVoterIsReplaceable(NodeLoop& control_loop, ShardId shard,
     } else {
       required_end = std::min(required_end.value_or(others.log_ends[0]), others.log_ends[0]);
       if (others.log_ends.size() >= 2 && others.log_ends[1] >= *required_end) co_return;
-      // No second copy can appear: its sync waits for the repair, and that for the missing voter.
-      if (others.log_ends.size() == 1 && others.has_damaged_file) co_return;
       // SupersedeLostVoters needs two open copies, but here one has every write.
       if (IsDeclaredLost(control_loop, FindMissingVoter(control_loop, shard, known_copies)))
         co_return;
@@ -101,6 +110,10 @@ Task<> WaitUntilMissingVoterIsReplaceable(NodeLoop& control_loop, ShardId shard,
     if (delay == kMaxPollInterval) {
       missing.Raise(detail);
       control_loop.runtime.ReachProbe("node.voter_missing");
+      // The sync of a second copy waits for the repair, and that would wait for the missing voter.
+      if (others.can_seal && others.log_ends.size() == 1 && others.has_damaged_file) {
+        co_await MarkVoterAsUnawaited(control_loop, shard);
+      }
     }
     co_await control_loop.runtime.Sleep(delay);
   }

@@ -16,7 +16,8 @@ const Member* FindMissingVoter(const NodeLoop& loop, ShardId shard,
                                const std::set<CopyId>& known_copies);
 
 // Returns once no voter is missing, or the other copies have all of its writes. Until then it
-// raises kMissingCopyCondition, under which an operator can declare the disk lost.
+// raises kMissingCopyCondition, under which an operator can declare the disk lost. If the only
+// complete copy has damage, it adds the shard to NodeRecord::unawaited_shards.
 Task<> WaitUntilMissingVoterIsReplaceable(NodeLoop& control_loop, ShardId shard,
                                           const std::set<CopyId>& known_copies);
 

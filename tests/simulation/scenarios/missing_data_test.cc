@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/condition.h"
 #include "cluster/metadata/json.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -19,9 +20,9 @@ using testing::Not;
 constexpr ShardId kShard{0};
 constexpr std::string_view kOk = R"("OK")";
 
-ClusterOptions MakeOptions(uint32_t shard_count) {
+ClusterOptions MakeOptions(uint32_t shard_count, Duration checkpoint_interval) {
   ClusterOptions options{.node_count = 3, .shard_count = shard_count};
-  options.node.checkpoint_interval = 1h;
+  options.node.checkpoint_interval = checkpoint_interval;
   return options;
 }
 
@@ -55,8 +56,10 @@ void UnmountVolume(const SimulatedNode& node) {
 
 class MissingDataScenario : public Scenario {
  public:
-  explicit MissingDataScenario(std::string_view name, uint32_t shard_count = 1)
-      : Scenario(name, MakeOptions(shard_count)), primary(&GetPrimaryNode(kShard)) {
+  explicit MissingDataScenario(std::string_view name, uint32_t shard_count = 1,
+                               Duration checkpoint_interval = 1h)
+      : Scenario(name, MakeOptions(shard_count, checkpoint_interval)),
+        primary(&GetPrimaryNode(kShard)) {
     for (SimulatedNode& node : nodes()) {
       if (&node != primary) replicas.push_back(&node);
       node.machine().SetTurnObserver([] {});
@@ -206,6 +209,42 @@ TEST(MissingDataScenario, SoleCopyReplacesAMissingVoterOnlyAfterADeclaration) {
   EXPECT_NE(node.FindCopy(kShard), nullptr);
 }
 
+TEST(MissingDataScenario, DamageOnTheSoleCopyDoesNotReplaceAMissingVoter) {
+  MissingDataScenario scenario("the sole copy has a damaged file");
+  SimulatedNode& node = *scenario.replicas[0];
+  scenario.replicas[1]->LosePower();
+  scenario.WaitUntil("the demotion", [&] {
+    return !scenario.GetShard(kShard).HasVoterOn(scenario.replicas[1]->name());
+  });
+  const DiskSnapshot old_disk = scenario.primary->disk().TakeSnapshot();
+  ASSERT_EQ(scenario.CallPrimary({"SET", scenario.MakeKey("key"), "new"}), kOk);
+  node.LosePower();
+  const DiskSnapshot volume = node.disk().TakeSnapshot();
+  node.disk().Wipe();
+  const auto is_voter_awaited = [&] {
+    return scenario.GetView().nodes.at(node.name()).record.unawaited_shards.empty();
+  };
+  {
+    Condition damage(scenario.primary->FindCopy(kShard)->store.conditions(), "damaged_file",
+                     Severity::kWarning);
+    damage.Raise("injected");
+    node.Start();
+    EXPECT_FALSE(
+        scenario.simulation().RunUntil([&] { return node.FindCopy(kShard) != nullptr; }, 10s));
+    EXPECT_FALSE(is_voter_awaited());
+  }
+
+  scenario.StopAllNodes();
+  scenario.primary->disk().RestoreSnapshot(old_disk);
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+  node.Crash();
+  node.disk().RestoreSnapshot(volume);
+  node.Start();
+  EXPECT_EQ(scenario.ReadKeyOnceSettled(), R"("new")");
+  EXPECT_TRUE(is_voter_awaited());
+}
+
 TEST(MissingDataScenario, DiskIsReplacedWithoutAnOperatorWhileTheOtherCopiesRun) {
   for (const bool is_primary : {false, true}) {
     Scenario scenario(fmt::format("replaced disk, primary {}", is_primary),
@@ -251,6 +290,59 @@ TEST(MissingDataScenario, OrderlyStopRevealsADeletedLogWithoutAMarker) {
   scenario.StartAllNodes();
   scenario.ExpectOutage();
   EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 3);
+}
+
+TEST(MissingDataScenario, CheckpointRevealsADeletedLogWithoutAMarkerAfterACrash) {
+  MissingDataScenario scenario("deleted logs after a crash", /*shard_count=*/1,
+                               /*checkpoint_interval=*/5s);
+  scenario.RunFor(20s);
+  ASSERT_EQ(scenario.CallPrimary({"SET", scenario.MakeKey("key"), "new"}), kOk);
+  scenario.StopAllNodes();
+  for (SimulatedNode& node : scenario.nodes()) {
+    DeleteFiles(node, ".log");
+    DeleteFiles(node, "/started-");
+  }
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 3);
+}
+
+// The last checkpoint of each replica is that of its sync, which lists no promotion.
+TEST(MissingDataScenario, EtcdRevealsADeletedLogOfARecentlyPromotedVoter) {
+  MissingDataScenario scenario("deleted logs of new voters");
+  for (SimulatedNode* node : scenario.replicas) {
+    scenario.InjectFault(FaultKind::kEmptyDisk, *node, 0s);
+    scenario.RunFor(3s);
+    scenario.WaitUntilSettled();
+  }
+  ASSERT_EQ(scenario.CallPrimary({"SET", scenario.MakeKey("key"), "new"}), kOk);
+  scenario.StopAllNodes();
+  for (SimulatedNode& node : scenario.nodes()) {
+    DeleteFiles(node, ".log");
+    DeleteFiles(node, "/started-");
+  }
+  scenario.StartAllNodes();
+  scenario.ExpectOutage();
+}
+
+TEST(MissingDataScenario, RollbackOverAMigrationThatOnlyItsTargetHasPublishedStopsTheSource) {
+  MissingDataScenario scenario("rollback between two publications", /*shard_count=*/2);
+  const auto snapshots = scenario.TakeSnapshots();
+  const auto get_source_address = [&] {
+    return scenario.GetView().routes.at(scenario.source_shard()).record.address;
+  };
+  const LogAddress address = get_source_address();
+  scenario.RequestMigration();
+  scenario.RunUntilProbe("migration.dropping", [](SimulatedNode& node) { node.LosePower(); });
+  ASSERT_EQ(scenario.GetOwner(), scenario.target_shard());
+  ASSERT_EQ(get_source_address(), address);
+  scenario.RestoreSnapshots(snapshots);
+  EXPECT_THAT(scenario.ExpectOutage(scenario.source_shard()),
+              HasSubstr("several disks are rolled back"));
+
+  EXPECT_THAT(scenario.RecoverShard(scenario.source_shard()), HasSubstr("the last instance"));
+  scenario.WaitUntil("the source serves",
+                     [&] { return scenario.HasServingPrimary(scenario.source_shard()); });
 }
 
 TEST(MissingDataScenario, RollbackOfAllVolumesToBeforeAMigrationStopsBothShards) {
