@@ -16,8 +16,9 @@ The first plan stored the sums in the run, as a level-6 format. That is needless
 
 The first version added 8 bytes to each group, which broke the bound of four bytes of memory per member for small collections. The sums now use spare bits of the group's offsets.
 
-**Cost.** One pass over the directory of each written block that has more than insertions. In the tester's case the lease now reports 11 to 12 MB,
-so the writer is slowed and the lease is revoked, as for any other overwrites. The script then takes 500 s instead of 80 s, and its verdict was noisy, so the unit test replaces it.
+**Cost.** One pass over the directory of each written block that has more than insertions. In the tester's case the lease now reports up to 12 MB
+and is revoked, as for any other overwrites. Its node had 208 and 214 MiB in two runs, against 314 before. One run took 75 s. The other took 502 s, because its writes were slow for as long as
+one lease lasted, as under [pacing](../docs/disk-space.md#pacing); the condition was not recorded. The script's verdict was noisy, so the unit test replaces it.
 
 **What remains.** A removal has no size. Removing members far above their slot's mean, while adding as many bytes in more members, is still charged too little.
 
