@@ -71,12 +71,9 @@ class Arena {
   // Null if it has no block of this class.
   void* Pop(size_t size_class) {
     if (size_class >= heads_.size()) return nullptr;
-    if (size_class >= kFirstBufferClass) {
-      BufferStack& stack = buffer_stacks_[size_class - kFirstBufferClass];
-      if (stack.count > 0) return stack.blocks[--stack.count];
-    }
     if (Node* node = heads_[size_class]) [[likely]] {
       heads_[size_class] = node->next;
+      // A device has written to the free buffers of reads, so no CPU cache has them.
       __builtin_prefetch(node->next, /*rw=*/1);
       return node;
     }
@@ -87,24 +84,10 @@ class Arena {
   }
 
   void Push(size_t size_class, void* block) {
-    if (size_class >= kFirstBufferClass) {
-      BufferStack& stack = buffer_stacks_[size_class - kFirstBufferClass];
-      if (stack.count < stack.blocks.size()) {
-        stack.blocks[stack.count++] = block;
-        return;
-      }
-    }
     heads_[size_class] = new (block) Node{heads_[size_class]};
   }
 
  private:
-  // A device has written to the free buffers of reads, so a link in one would be a cache miss.
-  struct BufferStack {
-    size_t count = 0;
-    std::array<void*, 255> blocks{};
-  };
-  static constexpr size_t kFirstBufferClass = GetSizeClass(kBlockSize);
-
   // NOLINTBEGIN(readability-identifier-naming)
   alignas(kHugePageBytes) static inline std::array<std::array<char, kHugePageBytes>,
                                                    kMaxArenaCount> pages_;
@@ -114,7 +97,6 @@ class Arena {
   char* begin_ = nullptr;
   char* end_ = nullptr;
   std::array<Node*, GetSizeClass(kMaxArenaBlockSize) + 1> heads_{};
-  std::array<BufferStack, kMaxArenaBlockSize / kBlockSize> buffer_stacks_{};
 };
 
 // Trivially destructible, so that access needs no guard and is valid until the thread is gone.
