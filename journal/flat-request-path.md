@@ -113,11 +113,13 @@ of the user time. Removing them saved a sixth of it. What is left has no functio
 pages: a tick has about 180 requests, and the kernel's work between ticks evicts both code and data.
 Several prefetch instructions stall themselves, which suggests TLB misses on the heap.
 
+[The heap is now on huge pages](heap-on-huge-pages.md), and a batch's data is
+[prefetched again](second-prefetch.md) before it executes.
+
 Ideas that are left, by their share of that profile:
 
 - A request searches the key index up to five times: to prefetch, to start its load, to test for a
   cold collection, and twice in its command. That is 2.5 to 4%, and 6% of pipelined GET. Passing the
   entry along needs a version that every insertion raises.
-- The replies' bytes and the request lists are on ordinary heap pages: about 1%.
 - TLS is still dominated by misses in OpenSSL's session, and its lookups of cipher parameters by
   name. Only a record layer of our own would avoid them.

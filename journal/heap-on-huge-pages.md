@@ -47,3 +47,6 @@ Both kinds had recovered 8 to 18 MB, which the next compaction took back. The se
 
 Up to 4 MiB of the reserve for bursts may be in use when one begins, and a full node keeps up to 16 MiB plus 1/64 of its memory as free heap that a trim would have returned for a few seconds. The cache
 was 0 to 4 MB smaller in the runs above.
+
+Each sample of the free memory holds the allocator's lock for about 3 ms, where a trim held it for up to 6. After a trim, the kernel keeps the rest of a split huge page until it needs memory, so a cgroup's
+usage can exceed the resident size until then.

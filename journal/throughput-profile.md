@@ -137,6 +137,7 @@ So the unpipelined path neither gained nor lost measurably, and a ratio from one
 ## Open
 
 - The moving shard has [its own entry](moving-shard.md).
+- The heap on huge pages, rejected twice above, [does gain](heap-on-huge-pages.md) under the main job.
 - ZINCRBY still misses its target, although its [cache misses now overlap](range-cache-misses.md).
 
 It happened again with `c47ebbe`: `set` gave 94, 71 and 60 k/s, and `a1e1c45` 88, 81 and 89 in between, minutes apart. Redis slowed down with it. With both clusters up at once, five alternating

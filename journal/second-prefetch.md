@@ -1,0 +1,71 @@
+# Prefetching twice, and what else the primary's user time allowed
+
+## Problem
+
+The primary of the moving shard had 9.1 µs of user time per request, against a floor of 3.6, and 0.30 disk reads per request. Its profile by function is flat, so we grouped the samples by source line
+and by stage, and looked for whole kinds of cost. [The heap's address translations](heap-on-huge-pages.md) were the largest. This entry has the others.
+
+Unless stated, figures are from a busy 32-core AMD VM, with a shard of 330 to 400 MB and the mixed load at rest at 45,000 requests/s, under `perf`. Two equal clusters differ there by up to 6%, so a
+change was either switched every 23 ms within one process, or judged by the shares of its own functions. A share of 1% of the primary's user time is about 0.09 µs.
+
+## What was not the cause
+
+| Suspect | Finding |
+| --- | --- |
+| Commits since 292c9e82 | Both versions ran at the same time. No stage's share differs by more than 0.6% of the user time. |
+| Allocations | 0.25 calls of `malloc` per request, half of them for a cold member; see below. The pool for frames and buffers takes 1.5%. |
+| Copies | All of `memmove` is 5%, mostly first accesses of its source or destination |
+| Checksums; clock reads | 2%; 0.5% |
+| Scans over all connections | None in the profile |
+| The code's pages | 1% with the code on huge pages |
+
+## The parser's prefetch comes too early
+
+The top source lines were accesses to exactly what the parser had prefetched: the key's entry, the cached value's header, the overlay's bucket and the request itself. While requests read the disk, up to
+512 are prepared before any executes, so that their reads start together. The kernel then submits those reads, and a batch with a cold value executes a millisecond later.
+
+The scheduler now prefetches again just before it executes: for the next 24 requests their connections, then their sessions and lists, then their buffers, and then their keys and values. A port without
+recent disk reads skips this, because it executes each group of 64 as soon as it is parsed.
+
+| Variant, switched within one process | Samples in execution, with the second prefetch | In parsing and in starting loads |
+| --- | --- | --- |
+| None | 2,092 | 1,141 |
+| Groups of 10 requests | 1,943 | 1,099 |
+| **Groups of 24** | 1,892 | 1,089 |
+| Groups of 24; the parser prefetches only a value's header | 1,873 | 1,138 |
+
+That is a tenth of the execution, or **3% of the user time**. A second run found nothing more, with 4,129 samples in those three stages: 4,241 with groups of 48 that include the members of sorted sets,
+4,004 without the parser's prefetch of members, and 4,166 without its prefetch of reply buffers.
+
+## Smaller changes
+
+| Change | Share of the user time, before; after | Verdict |
+| --- | --- | --- |
+| A keyless read-only transaction takes no lock. That of a [member's load](member-prefetch.md) claimed its slot, so nearly every request had to search the lock table twice. | Locks and their hash lookups: 1.3%; 0 | Kept |
+| A full block cache on the heap reuses its victim's memory | With the previous row, `malloc`, `free` and eviction: 2.2%; 1.2% | Kept |
+| A block that was read is prefetched as a whole before its checksum | Loading and checking blocks: 3.7%; 3.1%, with the previous row | Kept |
+| Free read buffers are in an array, not in a list through their own memory | Allocating and freeing, with the read's destructor: 1.9%; 1.9% | Reverted |
+| The applier and the flush prefetch the log ahead of the decoder | Decoding: 1.4%; 1.2% on the primary, and 4.3%; 3.7% on a replica | Kept |
+| A compaction prefetches the indexes of the next four sections, not of its whole read buffer, and keeps its lookups on the stack | On a replica, decoding indexes: 3.6%; 1.5%. `malloc`: 2.7%; 0.9% | Kept |
+| Staged prefetches from a cold entry to its file, through four objects | 327 samples; 244, and 94 in the prefetch | Rejected |
+| `memcpy` and a prefetch of the destination when a segment is written. In libstdc++ 12, `std::ranges::copy` from constant characters is a loop. | On a replica, that loop and `memmove`: 11.3%; 11.3% | Rejected: both wait for memory |
+
+## Cold reads: no gain
+
+**The number of reads is unchanged.** In the earlier replays, each further change of the [value cache's policy](value-cache.md) gained at most 0.3 points of misses, and most of the
+[leaderboard's misses](score-cache.md) are first accesses. So only memory helps, at about 0.026 reads per doubling of the value cache. What we considered:
+
+| Source | MB of 325 | Why not |
+| --- | --- | --- |
+| Unmapping the code's pages after the start | 4 to 6 (measured) | About 0.005 reads. The kernel maps most of them again, because it does so in large pieces. |
+| Finer capacity classes of the key tables | None (reasoned) | They save 3 MB, and each further class has a partly used huge page |
+| A load factor of 15/16 | 11 | Longer probes in the lookup that is already the second function of all three copies' profiles. Not tried. |
+| Smaller chunks in a small value cache | 2 (reasoned) | 0.004 reads |
+
+## What stands in the way
+
+- **The floor of 3.6 µs is missed.** After these changes the largest function, `memmove`, has 5% of the user time, and the key table's search 4%. Execution takes 31%, parsing and prefetching 10%,
+  cold values 12%, cold members 8%, applying 5%, and flushes, merges and compactions 8%. Nearly every top line is a first access to a cache line. Each further prefetch that we tried cost as much as it saved.
+- **Pipelined SET** was only profiled. The kernel takes 44% of the primary, and sending alone 30%. Execution takes 19%, applying 14% and parsing 7%, and all copies of values in user space 6%. Matching Valkey
+  without persistence needs 36% less in all, which is two thirds of the user time.
+- **COPY of a large list** was not changed. Only [shared files](lists.md) would close that gap, and they need a new format.
