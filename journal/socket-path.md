@@ -39,7 +39,7 @@ kernel, so only sending fewer packets can gain much more.
 ## Reasoned, not measured separately
 
 - **Submission order.** Sockets send in reverse order of their first output in the turn, because
-  replication batches are queued last. Disk operations follow the first 16 sockets. If more remain, an
+  replication batches are queued last. (Client sockets [now follow their input](tick-length.md#the-order-of-the-replies).) Disk operations follow the first 16 sockets. If more remain, an
   extra system call starts the disk early, so the commit overlaps with the replies.
 - **More than one system call in a busy turn.** Recent kernels limit the deferred work of one call. The
   loop polls again while it gets full batches; otherwise that limit would also limit group commit.

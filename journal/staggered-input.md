@@ -83,6 +83,7 @@ why the disk is slower then.
 A socket is staggered only while at least 32 have input, and only if it had input in one of the two
 previous ticks. So a few multiplexed connections, or thousands with rare requests, do not wait longer.
 A loop without a spare core keeps its ticks of 3 and 4 ms, because each commit costs CPU time too.
+Since [a later comparison](tick-length.md), a loop staggers only from 90% load on, and takes 3 ms below that.
 
 ## Smaller changes
 
