@@ -17,7 +17,7 @@ write's 11 to 13. A client outside a tick paid both round trips for every `SET E
 | Start the round before the tick | Reasoned: it must start after the last input of the batch, so the input would only wait for it earlier |
 | Log relative deadlines, and correct them afterwards | Rejected in [bug 201](bug-201-paused-primary-uses-outdated-time.md#second-fix) |
 | The primary logs at once, and replicas refuse an outdated batch | **The model refutes it** (`WEAKEN_LOG_BEFORE_CHECK`): the primary's log wins the next election |
-| The replica logs first, and the primary after the durable acknowledgement | Reasoned: safe, and two messages instead of four, but two log writes in series. Their tail decides the latency gate. |
+| The replica logs first, and the primary after the durable acknowledgement | Safe, with two messages instead of four, but two log writes in series. [Measured below](#the-rounds-own-messages). |
 | **The replica checks the time and logs at once. The primary logs when the round returns.** | Chosen. Both log writes end at about the same time, one round trip and one write after the batch was sent. |
 
 ## Design
@@ -78,6 +78,83 @@ It has no tolerances, no batch of several writes, no relay and no change of memb
 A replica that reconnects without the batch looks like a refusal, and with one disconnection the
 model accepts that rule. With a restored disk it does not: the primary reuses the address, and the
 snapshot then brings the old batch back under the same epoch (`WEAKEN_DISCONNECTION_RESOLVES`).
+
+## Result
+
+`bench/fleet` at rest on seven throttled 4-core VMs, at 8,300 writes/s per shard, for 40 s. Each row
+is one run on one of three fleets, and the versions did not alternate. The hypervisor withheld up to
+0.9 cores from a server, so compare the commit with the round trip of the same run. Times are in ms.
+
+| Version | Fleet | Write p50; p99 | Mean | Client and network | Tick | Cold reads | Commit | Log round trip | Commit less the round trip |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | a | 10.8; 20.9 | 11.2 | 3.1 | 2.0 | 0.9 | 5.3 | 2.4 | 2.9 |
+| | b | 12.2; 25.9 | 12.9 | 4.0 | 2.0 | 0.9 | 6.0 | 2.5 | 3.5 |
+| | c | 12.0; 24.7 | 12.7 | 3.8 | 2.0 | 1.0 | 5.9 | 2.6 | 3.3 |
+| | c | 11.6; 29.3 | 12.6 | 3.8 | 2.0 | 1.0 | 5.8 | 2.6 | 3.2 |
+| Speculative batches | a | 10.0; 24.6 | 10.8 | 3.8 | 2.0 | 0.9 | 4.2 | 2.6 | **1.6** |
+| | b | 10.5; 24.7 | 11.3 | 4.8 | 2.0 | 0.8 | 3.7 | 2.2 | **1.5** |
+| | c, with 1.4 cores withheld from a load host | 13.2; 58.4 | 16.0 | 6.7 | 1.9 | 1.7 | 5.8 | 3.5 | 2.3 |
+| Also [no wait for peer reads](#the-rest-of-the-commit) | a | 9.4; 53.5 | 11.7 | 4.3 | 2.0 | 1.1 | 4.4 | 2.8 | 1.6 |
+| | c | 10.9; 32.1 | 12.1 | 4.7 | 2.0 | 1.2 | 4.3 | 2.9 | 1.5 |
+
+So the commit is about 1.7 ms shorter, and 0.9 ms in the noisiest run. The p99 did not improve; the later runs had noisier machines,
+with an echo p99 of 10 to 20 ms instead of 6 to 11. No answer was wrong.
+
+| Other measurement | Before | After |
+| --- | --- | --- |
+| The fleet's shape on a busy machine, with a tunnel device that delays each packet by 1 ms: commit; p50, in the runs with a log write below 1 ms | 5.9, 5.5; 11.1, 11.0 | 3.9; 9.2. Another run had a stalled disk, and 31; 49. |
+| Round trips of a serial client's `SET EX`, `GETEX`, `EXPIRE` or script, in the simulator | 2 | 1 |
+| On loopback and a busy machine, alternating: one serial client's `SET EX`, p50 | 0.50, 2.42, 1.08 | 0.69, 0.72, 0.55 |
+| The same: `session` with 64 × 16, thousand writes/s | 215, 71, 93 | 157, 129, 199 |
+
+The last two rows resolve no difference. For safety, beside the model and the scenarios:
+
+| Check | Result |
+| --- | --- |
+| 600 simulator seeds, with a build that speculates from the first write | All pass: 78,272 speculative batches, 112 refusals |
+| Three processes under libfaketime and 12 clients of `SET EX`; six pauses of the primary with both clocks, for 5 s, with one replica stopped | 15,903 acknowledged and 72 refused writes. No deadline was early, and no refused key existed. |
+| Four new mutations | Two survived at first: in the scenarios the delayed acknowledgements still reached the deposed primary. They now lose them. |
+
+## The round's own messages
+
+On one machine the round returns during the tick's reads, but it costs two messages. Three variants
+alternated every 0.2 s in one binary (`experiments/merged-clock-round.patch`), on eight reserved
+CPUs of a busy machine, with 45,000 requests/s of `cart,session` in memory and ticks of 2 ms. Each cell has three runs.
+Background work fell unevenly on the variants, so the cores are those of the primary and the prompt
+replica, each less the delayed replica's.
+
+| Variant | Cores | Mean wait of a reply, ms | Waits over 4 ms, % |
+| --- | --- | --- | --- |
+| **A round at the tick's start** | 0.579, 0.641, 0.636 | 0.94, 1.50, 1.39 | 0.9, 3.6, 4.1 |
+| It travels with the batch, and is confirmed at once | 0.571, 0.650, 0.640 | 1.15, 1.53, 1.55 | 1.0, 2.8, 3.4 |
+| Only the durable acknowledgement confirms it | 0.551, 0.623, 0.623 | 1.29, 1.90, 1.85 | 1.0, 6.2, 5.7 |
+
+We expected the second variant to save 1%. It saves nothing: the replica pays what the primary saves,
+presumably because its confirmation now has to wake the primary. The third saves 1.5 to 3.7% of the
+three copies' time, and half of that at 4 ms (reasoned), but puts the log writes in series. The latency
+gate limits a shard before its CPU does, so the round stays as it was.
+
+## The rest of the commit
+
+Beyond its round trip, the commit now has a log write of 0.6 ms and about 0.9 ms of other waiting,
+mostly for the tick's slowest cold read (reasoned).
+
+That wait was free while the round took longer. A node near its read cap asks a peer for some values,
+which takes a round trip. Such a request missed the batch anyway, after all others had waited for it
+until the middle of the tick. A group therefore no longer waits for a peer read that is expected to
+take half of the interval. We expected 1.4 ms on nodes with two primaries. The VM runs above resolve no gain.
+
+| Other suspect | Finding |
+| --- | --- |
+| Waiting for the previous commit or log write | Commits already overlap, and a log write takes 0.6 of a tick's 4 ms (from the code and the metrics) |
+| The prompt replica's tick, or the primary's before it sees an acknowledgement | Peer messages wake a loop at once (from the code) |
+| Commit pacing | At rest at most 0.03% of the log writes took over 8 ms, so the pacer had no series of stalls to react to |
+| A shorter tick, on the old version | `--wakeup-interval` 1 ms and 1.5 ms cut the tick's wait from 2.0 to 1.0 and 1.5 ms, but the commit rose to 7.8 and 8.0 ms. The log writes rose only from 640 to 720 per second and node, so the write cap presumably paced them. One run each. |
+
+**The target of 9.4 ms is missed,** with means of 10.8 to 12.1 ms. On the quietest machines the parts
+are 3.1 for the client and its network, 2.0 for the tick, 0.9 for cold reads and 3.9 for the commit, or 9.9 (an
+estimate from two runs). The limit of 4.7 ms assumed round trips of 2 ms, and these took 2.2 to 2.9.
+The tick is what remains, and the write cap keeps it at 4 ms.
 
 ## What it costs
 

@@ -272,5 +272,33 @@ TEST(SpeculativeBatchScenario, FailedCheckEndsTheEpochIfARecipientIsSilent) {
   EXPECT_EQ(scenario.Call({"EXISTS", "session"}), "1");
 }
 
+TEST(SpeculativeBatchScenario, ChangeOfMembersDoesNotWaitForSilentRecipients) {
+  ClockScenario scenario("a promotion behind an unresolved batch",
+                         {.node_count = 4, .shard_count = 1});
+  const std::vector<SimulatedNode*> replicas = scenario.FindReplicaNodes();
+  const SimulatedNode& primary = scenario.GetPrimary();
+  WriteSeries(scenario);
+  scenario.RunFor(5ms);
+  for (const SimulatedNode* replica : replicas) {
+    scenario.simulation().network().BlockLink(replica->name(), primary.name());
+  }
+  const ShardRecord& shard = scenario.GetShard(scenario.GetOwner());
+  const SpawnedTask write(
+      scenario.client_machine(),
+      SendCommand(scenario.client_machine(), shard.FindMember(shard.primary)->GetClientEndpoint(),
+                  {"SET", "lock", "1", "EX", "600"}));
+  scenario.RunFor(20ms);
+  for (SimulatedNode* replica : replicas) replica->machine().Pause(/*stop_clock=*/false);
+  scenario.SubmitAdminCommand(
+      {"replace-node", replicas.front()->name(), scenario.FindSpareNode().name()});
+  scenario.WaitUntil("the primary steps down",
+                     [&] { return scenario.GetProbeCount(kStepDownProbe) == 1; });
+  EXPECT_EQ(scenario.GetProbeCount(kDiscardProbe), 0);
+  scenario.simulation().network().HealLinks();
+  for (SimulatedNode* replica : replicas) replica->machine().Resume();
+  scenario.WaitUntilSettled();
+  scenario.ExpectCartAndWorkingDeadlines();
+}
+
 }  // namespace
 }  // namespace pinkv
