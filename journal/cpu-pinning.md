@@ -16,7 +16,7 @@ interrupt to the thread that it interrupts.
 | Hazard | The trial | Now |
 | --- | --- | --- |
 | Another thread takes the CPU | Moved to a random CPU after 100 ms | Unpinned once it has waited 2 ms more than 3% of the time, checked every 10 ms |
-| That thread has a higher priority | The loop had to run in order to leave, so a real-time thread could hold it for a second, which is a failover | Another thread decides, and also unpins a runnable thread that has not run |
+| That thread has a higher priority | The loop had to run in order to leave, so a real-time thread could hold it for a second, which is a failover | Another thread decides, and also unpins a runnable thread that has not run. It allocates nothing: our first version did, and would have waited for a starved loop that held the heap's lock. |
 | No CPU is free | Moved every 100 ms | The delay before the next pin doubles, up to 30 s |
 | Several nodes on one machine | Might draw the same CPU | Each pins where the kernel has put it |
 | A busy sibling of the core, or remote memory, which cause no wait | Stayed for good | A pin expires after 2 s, and the kernel places the thread for 10 ms |

@@ -1,15 +1,18 @@
 #include "tools/cli/cpu_pinner.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
-#include <fstream>
-#include <sstream>
 #include <utility>
 
 #include "runtime/async/thread_affinity.h"
+#include "runtime/posix/posix.h"
 
 namespace pinkv {
 namespace {
@@ -20,10 +23,9 @@ constexpr Duration kUnpinnedUpdateInterval = 100ms;
 // The other CPUs remain for the workers, and for other programs.
 constexpr int kCpusPerPinnedThread = 2;
 
-struct SchedulerState {
-  bool is_runnable = false;
-  int last_cpu = -1;
-};
+// Fields 3 and 39 of proc_pid_stat(5).
+constexpr int kStateFieldIndex = 0;
+constexpr int kProcessorFieldIndex = 36;
 
 Duration ReadCpuTime(pthread_t thread) {
   clockid_t clock_id = 0;
@@ -32,26 +34,38 @@ Duration ReadCpuTime(pthread_t thread) {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-std::optional<Duration> ReadRunDelay(const std::string& proc_directory) {
-  int64_t run_time_ns = 0;
-  int64_t run_delay_ns = 0;
-  std::ifstream(proc_directory + "/schedstat") >> run_time_ns >> run_delay_ns;
-  // A kernel may have the file without collecting its values.
-  return run_time_ns > 0 ? std::optional(run_delay_ns * 1ns) : std::nullopt;
-}
+// The space-separated fields of a file in /proc. It has none if the file cannot be read.
+class ProcFields {
+ public:
+  explicit ProcFields(const std::string& path) {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    size_ =
+        file.is_valid() ? std::max<ssize_t>(read(file.get(), text_.data(), text_.size()), 0) : 0;
+  }
 
-// See proc_pid_stat(5). The second field is the thread's name, which may contain spaces.
-SchedulerState ReadSchedulerState(const std::string& proc_directory) {
-  constexpr int kStateFieldNumber = 3;
-  constexpr int kProcessorFieldNumber = 39;
-  std::string text;
-  std::getline(std::ifstream(proc_directory + "/stat"), text);
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  fields >> text;
-  SchedulerState state{.is_runnable = text == "R"};
-  for (int number = kStateFieldNumber + 1; number < kProcessorFieldNumber; ++number) fields >> text;
-  fields >> state.last_cpu;
-  return state;
+  // Counts from the first field after a thread's name, which is in parentheses and may have spaces.
+  absl::string_view GetField(int index) const {
+    absl::string_view text(text_.data(), size_);
+    text.remove_prefix(text.rfind(')') + 1);
+    for (const absl::string_view field : absl::StrSplit(text, ' ', absl::SkipEmpty())) {
+      if (index-- == 0) return field;
+    }
+    return {};
+  }
+  int64_t ParseField(int index) const {
+    int64_t value = 0;
+    return absl::SimpleAtoi(GetField(index), &value) ? value : -1;
+  }
+
+ private:
+  std::array<char, kKiB> text_{};
+  size_t size_ = 0;
+};
+
+std::optional<Duration> ReadRunDelay(const std::string& schedstat_path) {
+  const ProcFields fields(schedstat_path);
+  // A kernel may have the file without collecting the run time, which is the first field.
+  return fields.ParseField(0) > 0 ? std::optional(fields.ParseField(1) * 1ns) : std::nullopt;
 }
 
 }  // namespace
@@ -60,7 +74,9 @@ CpuPinner::Registration::Registration(CpuPinner& pinner) : pinner_(pinner) {
   const std::lock_guard lock(pinner_.mutex_);
   thread_ = pinner_.threads_.insert(
       pinner_.threads_.end(),
-      {.handle = pthread_self(), .proc_directory = fmt::format("/proc/self/task/{}", gettid())});
+      {.handle = pthread_self(),
+       .stat_path = fmt::format("/proc/self/task/{}/stat", gettid()),
+       .schedstat_path = fmt::format("/proc/self/task/{}/schedstat", gettid())});
 }
 
 CpuPinner::Registration::~Registration() {
@@ -98,8 +114,8 @@ void CpuPinner::TryPin(Thread& thread, MonotonicTime now, const cpu_set_t& proce
       CountPinnedThreads() >= CPU_COUNT(&process_cpus) / kCpusPerPinnedThread) {
     return;
   }
-  const std::optional<Duration> run_delay = ReadRunDelay(thread.proc_directory);
-  const int cpu = ReadSchedulerState(thread.proc_directory).last_cpu;
+  const std::optional<Duration> run_delay = ReadRunDelay(thread.schedstat_path);
+  const auto cpu = static_cast<int>(ProcFields(thread.stat_path).ParseField(kProcessorFieldIndex));
   if (!run_delay || cpu < 0 || !CPU_ISSET(cpu, &process_cpus) ||
       std::ranges::count(threads_, cpu, &Thread::pinned_cpu) > 0) {
     return;
@@ -120,8 +136,9 @@ void CpuPinner::ReviewPin(Thread& thread, MonotonicTime now, const cpu_set_t& pr
   if (is_allowed && (CPU_COUNT(&cpus) != 1 || !CPU_ISSET(cpu, &cpus))) {
     return thread.pinned_cpu.reset();
   }
-  const std::optional<Duration> run_delay = ReadRunDelay(thread.proc_directory);
-  const bool is_starved = !has_run && ReadSchedulerState(thread.proc_directory).is_runnable;
+  const std::optional<Duration> run_delay = ReadRunDelay(thread.schedstat_path);
+  const bool is_starved =
+      !has_run && ProcFields(thread.stat_path).GetField(kStateFieldIndex) == "R";
   if (is_allowed && run_delay &&
       thread.schedule.ContinuePin(now, {.run_delay = *run_delay, .is_starved = is_starved})) {
     return;

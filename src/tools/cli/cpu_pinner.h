@@ -3,6 +3,7 @@
 // See journal/cpu-pinning.md.
 //
 // Another thread makes the decisions, because a thread that has lost its CPU cannot unpin itself.
+// It allocates no memory, because the starved thread may hold the lock of the heap.
 #pragma once
 
 #include <pthread.h>
@@ -44,7 +45,8 @@ class CpuPinner {
  private:
   struct Thread {
     pthread_t handle{};
-    std::string proc_directory;
+    std::string stat_path;
+    std::string schedstat_path;
     PinSchedule schedule;
     Duration cpu_time{};  // At the last update.
     std::optional<int> pinned_cpu;
