@@ -9,6 +9,7 @@ namespace {
 // A probe allows for the socket buffers of both ends, and for the foreground's share of the link.
 constexpr double kMinProbeSeconds = 0.02;
 constexpr double kProbeSecondsPerDelay = 4;
+constexpr double kMinBacklogGrowthBytes = 100'000;
 // A queue falls to this fraction of its delay during a probe.
 constexpr double kDrainedDelayRatio = 0.6;
 // A queue that the rate's growth builds normally rises by less in its first window.
@@ -24,17 +25,15 @@ constexpr double kUnprovenBurstWeight = 0.5;
 // shared link, or the foreground may need all of it.
 constexpr double kMaxToleratedSeconds = 1;
 constexpr double kMaxToleratedDelay = 0.05;
-// The tolerance also delays the response to congestion, so each instance of that shortens it.
-constexpr double kToleranceRatioAfterCongestion = 0.6;
+// The tolerance also delays the response to congestion, so each instance of that lowers it.
+constexpr double kToleranceRatioAfterCongestion = 0.7;
 constexpr double kToleranceDecaySeconds = 20;
 
 }  // namespace
 
 std::optional<CongestionDetector::Congestion> CongestionDetector::RecordWindow(
     const Window& window) {
-  const double decay_ratio = std::max(0.0, 1 - window.seconds / kToleranceDecaySeconds);
-  tolerated_size_ = {decay_ratio * tolerated_size_.seconds,
-                     decay_ratio * tolerated_size_.max_delay};
+  ScaleTolerance(std::max(0.0, 1 - window.seconds / kToleranceDecaySeconds));
   if (!burst_) {
     if (window.exceeds_target) burst_ = Burst{window.delay_rise > kMinAbruptDelayRise};
     return std::nullopt;
@@ -57,7 +56,8 @@ std::optional<CongestionDetector::Congestion> CongestionDetector::CheckBurst(con
     return std::nullopt;
   }
   if (size.seconds > kMaxToleratedSeconds) return ReportCongestion(window);
-  probe_ = Probe{window, kMinProbeSeconds + kProbeSecondsPerDelay * window.delay};
+  probe_ =
+      Probe{window, kMinProbeSeconds + kProbeSecondsPerDelay * window.delay, window.backlog_bytes};
   return std::nullopt;
 }
 
@@ -68,6 +68,11 @@ std::optional<CongestionDetector::Congestion> CongestionDetector::ContinueProbe(
   if (!window.exceeds_target || window.delay <= kDrainedDelayRatio * initial_window.delay) {
     probe_.reset();
     return ReportCongestion(initial_window);
+  }
+  // A receiver slows its sender only once its buffers are full.
+  if (window.backlog_bytes > probe.max_backlog_bytes + kMinBacklogGrowthBytes) {
+    probe.max_backlog_bytes = window.backlog_bytes;
+    return std::nullopt;
   }
   probe.remaining_seconds -= window.seconds;
   if (probe.remaining_seconds <= 0) {
@@ -87,10 +92,14 @@ void CongestionDetector::EndBurst() {
   const Burst burst = burst_.value();
   burst_.reset();
   if (burst.has_congestion && !burst.has_abrupt_start) {
-    tolerated_size_.seconds *= kToleranceRatioAfterCongestion;
+    ScaleTolerance(kToleranceRatioAfterCongestion);
   } else {
     RaiseTolerance(burst.size, kUnprovenBurstWeight);
   }
+}
+
+void CongestionDetector::ScaleTolerance(double ratio) {
+  tolerated_size_ = {ratio * tolerated_size_.seconds, ratio * tolerated_size_.max_delay};
 }
 
 void CongestionDetector::RaiseTolerance(BurstSize size, double weight) {

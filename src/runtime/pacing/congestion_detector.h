@@ -16,8 +16,9 @@ class CongestionDetector {
   struct Window {
     double seconds;
     double delay;
-    double delay_rise;  // Since the previous window.
-    double throughput;  // Of background work.
+    double delay_rise;     // Since the previous window.
+    double throughput;     // Of background work.
+    double backlog_bytes;  // The most that a receiver has buffered.
     bool exceeds_target;
     // False if no background work runs, or if the window precedes the effect of a decrease.
     bool reflects_rate;
@@ -49,12 +50,14 @@ class CongestionDetector {
   struct Probe {
     Window initial_window;
     double remaining_seconds;
+    double max_backlog_bytes;
   };
 
   std::optional<Congestion> ContinueProbe(const Window& window);
   std::optional<Congestion> CheckBurst(const Window& window);
   Congestion ReportCongestion(const Window& window);
   void EndBurst();
+  void ScaleTolerance(double ratio);
   void RaiseTolerance(BurstSize size, double weight);
 
   std::optional<Burst> burst_;

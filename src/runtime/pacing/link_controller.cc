@@ -96,6 +96,7 @@ void LinkController::FinishWindow(double seconds, WindowDelays delays, bool has_
                               .delay = delay,
                               .delay_rise = delay - previous_delay,
                               .throughput = window_.GetRecentThroughput(),
+                              .backlog_bytes = std::exchange(max_backlog_bytes_, 0),
                               .exceeds_target = exceeds_target,
                               .reflects_rate = is_active && !shows_earlier_rate});
   if (congestion) {

@@ -7,6 +7,7 @@
 // journal/link-controller.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -22,6 +23,10 @@ class LinkController {
   explicit LinkController(double min_rate) : min_rate_(min_rate), rate_(2 * min_rate) {}
 
   void RecordBackgroundBytes(double byte_count) { window_.RecordBackgroundBytes(byte_count); }
+  // The bytes that have been received, and now wait for the rate.
+  void RecordBacklog(double byte_count) {
+    max_backlog_bytes_ = std::max(max_backlog_bytes_, byte_count);
+  }
   // Up to RepairFloor::kMaxRate, the rate of a running repair yields only to a saturated link.
   void RecordRepairActivity(MonotonicTime now);
   // Of one message that clients wait for.
@@ -52,6 +57,7 @@ class LinkController {
 
   CongestionDetector detector_;
   ControllerWindow window_;
+  double max_backlog_bytes_ = 0;  // In the current window.
   std::vector<Duration> window_delays_;
   double previous_delay_ = 0;  // Of the last finished window.
   // Windows that start within this time have messages from before the last decrease.

@@ -195,6 +195,12 @@ double RateAllocator::EnqueueStep(size_t queue_index, uint64_t byte_count) {
   const double position = requested_bytes_[queue_index];
   requested_bytes_[queue_index] +=
       std::max(static_cast<double>(byte_count), ComputeMinStepBytes(queue_index));
+  if (constexpr auto kIncoming = LinkDirection::kIncoming;
+      kQueues[queue_index].direction == kIncoming) {
+    link_controllers_.at(GetIndex(kIncoming))
+        .RecordBacklog(GetBacklog(FindTransferQueue(WorkClass::kRepair, kIncoming)) +
+                       GetBacklog(FindTransferQueue(WorkClass::kRebalance, kIncoming)));
+  }
   return position;
 }
 
