@@ -312,7 +312,10 @@ void SlotSync::RecordProgress(size_t index) {
   const Attempt& attempt = attempts_.at(index);
   planner_.RecordProgress(index, attempt.progress.bytes_received - attempt.earlier_bytes,
                           CountMissingBytes(attempt.progress));
-  if (attempt.progress.unverified_bytes > 0) planner_.RecordVerification(index, runtime_.Now());
+  if (attempt.progress.unverified_bytes > 0 &&
+      attempt.progress.bytes_received == attempt.earlier_bytes) {
+    planner_.RecordVerification(index, runtime_.Now());
+  }
 }
 
 // Also returns once the log has been replaced by a later one, whose origin is durable.

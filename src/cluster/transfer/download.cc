@@ -1,14 +1,18 @@
 // Invariants:
 //   - A chunk is written or relayed only after it has matched its checksum.
 //   - A file is confirmed to the source or returned only once both it and its entry in the staging
-//     table are durable.
+//     table are durable. One of an earlier attempt is confirmed, relayed or returned only after
+//     its verification.
 #include "cluster/transfer/download.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/huge_page_retention.h"
@@ -69,6 +73,7 @@ class Download {
         finishing_permits_(runtime_, kMaxFinishingFiles),
         file_finished_(runtime_),
         finishing_files_(runtime_) {}
+  ~Download() { progress_.unverified_bytes = 0; }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
 
@@ -165,34 +170,43 @@ class Download {
   Task<Result<DownloadOutcome>> DownloadOffer() {
     CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
     token_ = connection_.previous().payload();
-    CO_ASSIGN_OR_RETURN(const std::vector<StagedMatch> unverified, co_await OpenStagedFiles());
-    if (!unverified.empty() && !LacksReleasedFile()) {
-      // The copies that wait for the offer then verify their own files at the same time.
-      if (IsRelayed()) PublishOffer();
-      CO_RETURN_IF_ERROR(co_await VerifyStagedFiles(unverified));
-    }
+    CO_RETURN_IF_ERROR(co_await OpenStagedFiles());
+    if (DetectLostFile()) co_return DownloadOutcome::kReleasedFileLost;
+    // The copies that wait for the offer then verify their own files at the same time.
+    if (IsRelayed() && progress_.unverified_bytes > 0) PublishOffer();
+    CO_RETURN_IF_ERROR(co_await VerifyStagedFiles(partial_matches_));
     CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
-    if (LacksReleasedFile()) {
-      runtime_.ReachProbe("transfer.released_file_lost");
-      co_return DownloadOutcome::kReleasedFileLost;
+    std::vector<size_t> missing_indexes;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (!reused_files_[index].file) missing_indexes.push_back(index);
     }
     const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
     const auto& check_offer = state_.update.check_offer;
     Status accepted = check_offer ? check_offer(offer_.cut_address, missing_bytes) : Status{};
-    if (accepted) accepted = co_await ReserveSpace();
+    if (accepted) accepted = co_await ReserveSpace(missing_indexes);
     if (!accepted) {
       (void)co_await FinishSession(/*is_abandoned=*/true);
       co_return std::unexpected(accepted.error());
     }
     PublishOffer();
-    state_.files = reused_files_;
-    state_.changed.NotifyAll();
 
     const MonotonicTime start_time = runtime_.Now();
     LogInfo("{}: downloading {} files at address {} from {}: {} of {} bytes are missing",
             context_.files.directory(), offer_.files.size(), offer_.cut_address, source_name_,
             missing_bytes, progress_.bytes_total);
-    CO_RETURN_IF_ERROR(co_await ReceiveFiles());
+    ++context_.scheduler.download_count();
+    const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
+    const HugePageRetention buffer_pages;
+    CO_RETURN_IF_ERROR(co_await JoinStripes());
+    PublishVerifiedFiles();
+    finishing_files_.Spawn(RunVerification());
+    CO_RETURN_IF_ERROR(co_await ReceiveFiles(missing_indexes));
+    if (!damaged_indexes_.empty()) {
+      CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
+      if (DetectLostFile()) co_return DownloadOutcome::kReleasedFileLost;
+      CO_RETURN_IF_ERROR(co_await ReserveSpace(damaged_indexes_));
+      CO_RETURN_IF_ERROR(co_await ReceiveFiles(damaged_indexes_));
+    }
     // The files are complete even without a reply. The source's lease then expires.
     const Result<FinishReply> reply = co_await FinishSession(/*is_abandoned=*/false);
     LogInfo("{}: downloaded {} bytes from {} in {} ms; checkpoints published during its lease: {}",
@@ -202,20 +216,40 @@ class Download {
     co_return DownloadOutcome::kComplete;
   }
 
-  bool LacksReleasedFile() const {
-    return std::ranges::any_of(offer_.files, &OfferedFile::is_released);
+  // True if the source has released a file that is not staged.
+  bool DetectLostFile() {
+    if (std::ranges::none_of(offer_.files, &OfferedFile::is_released)) return false;
+    runtime_.ReachProbe("transfer.released_file_lost");
+    return true;
   }
 
   // It publishes no file, because they may be unverified.
   void PublishOffer() {
     if (state_.offer) return;
     state_.offer = offer_;
-    state_.files.resize(offer_.files.size());
+    for (const OfferedFile& offered : offer_.files) {
+      state_.files.push_back({nullptr, offered.dropped_slots, offered.tag});
+    }
     state_.changed.NotifyAll();
   }
 
-  // Returns the files that VerifyStagedFiles must read before they are used.
-  Task<Result<std::vector<StagedMatch>>> OpenStagedFiles() {
+  void PublishReusedFile(size_t index) {
+    state_.files[index].file = reused_files_[index].file;
+    state_.changed.NotifyAll();
+    Send(FileConfirmation{index});
+  }
+
+  void PublishVerifiedFiles() {
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      if (reused_files_[index].file &&
+          !std::ranges::binary_search(complete_matches_, index, std::greater(),
+                                      &StagedMatch::index)) {
+        PublishReusedFile(index);
+      }
+    }
+  }
+
+  Task<Status> OpenStagedFiles() {
     StagedFileMatcher matcher(staging_.ListFiles(id_));
     for (const FileSetEntry& entry : state_.update.open_files) {
       open_files_.emplace(entry.file->data_file()->id(), entry.file);
@@ -224,7 +258,6 @@ class Download {
       reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
     }
     co_await runtime_.file_system().WaitForCancelledOperations();
-    std::vector<StagedMatch> unverified;
     const auto open_file = [&](size_t index) -> Task<Status> {
       const OfferedFile offered = offer_.files[index];
       std::optional<StagedFile> staged = matcher.TakeMatch(offered, IsMigration(request_));
@@ -234,20 +267,34 @@ class Download {
       if (!status) co_return UnstageIfCorrupt(staged->id, status);
       if (!staged->is_complete || MustVerifyReusedFiles(request_) ||
           !staging_.IsVerified(staged->id)) {
-        unverified.push_back({index, *staged, offered, offer_.files[index].live_bytes});
+        const uint64_t byte_count = offer_.files[index].live_bytes;
+        (staged->is_complete ? complete_matches_ : partial_matches_)
+            .push_back({index, *staged, offered, byte_count});
+        progress_.unverified_bytes += byte_count;
       }
       co_return {};
     };
     CO_RETURN_IF_ERROR(
         co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, open_file));
     for (const auto& [file_id, staged] : matcher.unmatched()) staging_.Remove(id_, file_id);
-    CountStagedBytes();
-    co_return unverified;
+    // A copy that is relayed to lacks the last files, if any.
+    std::ranges::sort(complete_matches_, std::greater(), &StagedMatch::index);
+    progress_.bytes_total = progress_.bytes_done = 0;
+    for (size_t index = 0; index < offer_.files.size(); ++index) {
+      progress_.bytes_total += offer_.files[index].live_bytes;
+      if (reused_files_[index].file) progress_.bytes_done += offer_.files[index].live_bytes;
+    }
+    co_return {};
+  }
+
+  // It needs only the disk, so it runs beside the download of the missing files.
+  Task<> RunVerification() {
+    Status status = co_await VerifyStagedFiles(complete_matches_);
+    if (finish_status_) finish_status_ = std::move(status);
+    file_finished_.NotifyAll();
   }
 
   Task<Status> VerifyStagedFiles(std::span<const StagedMatch> matches) {
-    const absl::Cleanup end_verification = [this] { progress_.unverified_bytes = 0; };
-    for (const StagedMatch& match : matches) progress_.unverified_bytes += match.byte_count;
     const auto verify_file = [&](size_t match_index) -> Task<Status> {
       const StagedMatch& match = matches[match_index];
       const Status status = co_await (match.staged.is_complete ? VerifyCompleteFile(match)
@@ -255,27 +302,13 @@ class Download {
       progress_.unverified_bytes -= match.byte_count;
       co_return UnstageIfCorrupt(match.staged.id, status);
     };
-    CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(runtime_, matches.size(), kOpenConcurrency, verify_file));
-    CountStagedBytes();
-    co_return {};
+    co_return co_await RunConcurrently(runtime_, matches.size(), kOpenConcurrency, verify_file);
   }
 
   Status UnstageIfCorrupt(FileId id, Status status) {
     if (status || status.error().code != ErrorCode::kCorruption) return status;
     staging_.Remove(id_, id);
     return {};
-  }
-
-  void CountStagedBytes() {
-    progress_.bytes_total = progress_.bytes_done = 0;
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      progress_.bytes_total += offer_.files[index].live_bytes;
-      if (reused_files_[index].file) progress_.bytes_done += offer_.files[index].live_bytes;
-    }
-    for (const auto& [index, file] : partial_files_) {
-      progress_.bytes_done += file.writer->verified_bytes();
-    }
   }
 
   // An import's files stay staged. A later run of the migration must not take one of them for the
@@ -305,11 +338,16 @@ class Download {
     const Status status =
         co_await VerifyStagedFile(context_.files, reused_files_[match.index], pipeline_.work_class,
                                   pipeline_.completed_io_count);
-    if (status) staging_.MarkVerified(match.staged.id);
+    if (status) {
+      staging_.MarkVerified(match.staged.id);
+      PublishReusedFile(match.index);
+    }
     if (status || !IsMediaError(status.error())) co_return status;
     LogWarning("downloading a staged file again: {}", status.error());
     reused_files_[match.index].file = nullptr;
     offer_.files[match.index] = match.offered;
+    damaged_indexes_.push_back(match.index);
+    progress_.bytes_done -= match.byte_count;
     staging_.Remove(id_, match.staged.id);
     co_return {};
   }
@@ -319,6 +357,7 @@ class Download {
     CO_ASSIGN_OR_RETURN(auto writer,
                         co_await StagedFileWriter::Resume(pipeline_, file, match.staged.checksum));
     if (writer->data_bytes() == match.offered.live_bytes) {
+      progress_.bytes_done += writer->verified_bytes();
       partial_files_[match.index] = {std::move(match.staged), std::move(writer)};
       runtime_.ReachProbe("transfer.file_resumed");
     } else {
@@ -334,11 +373,10 @@ class Download {
     return context_.is_seeding || is_backup ? SpacePriority::kSync : SpacePriority::kImport;
   }
 
-  Task<Status> ReserveSpace() {
+  Task<Status> ReserveSpace(std::span<const size_t> indexes) {
     uint64_t required_bytes = 0;
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      if (reused_files_[index].file || partial_files_.contains(index)) continue;
-      required_bytes += EstimateDiskBytes(index);
+    for (const size_t index : indexes) {
+      if (!partial_files_.contains(index)) required_bytes += EstimateDiskBytes(index);
     }
     CO_ASSIGN_OR_RETURN(reservation_, co_await context_.disk_space->Reserve(
                                           runtime_, ChooseSpacePriority(), required_bytes));
@@ -371,27 +409,21 @@ class Download {
                   is_link_fast ? received_bytes + kChunkBytes : 0}));
   }
 
-  Task<Status> ReceiveFiles() {
-    ++context_.scheduler.download_count();
-    const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
-    const HugePageRetention buffer_pages;
-    CO_RETURN_IF_ERROR(co_await JoinStripes());
+  // Also waits for RunVerification. Only the first call relays frames.
+  Task<Status> ReceiveFiles(std::span<const size_t> indexes) {
     pipeline_.sync_interval_bytes =
         std::max(kBackgroundStepBytes,
                  std::max(progress_.bytes_total, state_.transfer_bytes) / kSyncsPerTransfer);
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      if (reused_files_[index].file) {
-        Send(FileConfirmation{index});
-      } else if (const auto partial = partial_files_.find(index); partial != partial_files_.end()) {
-        RequestFile(index, partial->second.writer->verified_chunk_count());
-      } else {
-        RequestFile(index, 0);
-      }
+    for (const size_t index : indexes) {
+      const auto partial = partial_files_.find(index);
+      RequestFile(index, partial == partial_files_.end()
+                             ? 0
+                             : partial->second.writer->verified_chunk_count());
     }
-    unsynced_file_count_ = std::ranges::count(reused_files_, nullptr, &FileSetEntry::file);
+    unsynced_file_count_ = indexes.size();
     if (!IsRelayed()) state_.relay.Close();
-    for (size_t index = 0; index < offer_.files.size() && finish_status_; ++index) {
-      if (reused_files_[index].file) continue;
+    for (const size_t index : indexes) {
+      CO_RETURN_IF_ERROR(finish_status_);
       if (IsRelayed()) state_.relay.SkipTo({index});
       CO_ASSIGN_OR_RETURN(PartialFile file, co_await BeginFile(index));
       while (file.writer->verified_bytes() < file.writer->data_bytes()) {
@@ -402,11 +434,14 @@ class Download {
       finishing_files_.Spawn(RunFinishFile(index, std::move(file), std::move(permit)));
     }
     state_.relay.Close();
+    has_closed_relay_ = true;
     while (finish_status_ && !finishing_files_.empty()) co_await file_finished_.Wait();
     co_return finish_status_;
   }
 
-  bool IsRelayed() const { return state_.is_relayable && IsMigration(request_); }
+  bool IsRelayed() const {
+    return state_.is_relayable && IsMigration(request_) && !has_closed_relay_;
+  }
 
   // Receives one frame.
   Task<Status> ReceiveChunks(size_t index, StagedFileWriter& writer) {
@@ -572,6 +607,12 @@ class Download {
   FileSet
       reused_files_;  // Corresponds to offer_.files. Null unless an earlier attempt completed it.
   std::map<FileId, SectionFileRef> open_files_;  // Of state_.update.
+  // The staged files that must be read before they are used. The complete ones are in descending
+  // order.
+  std::vector<StagedMatch> complete_matches_;
+  std::vector<StagedMatch> partial_matches_;
+  std::vector<size_t> damaged_indexes_;  // Of `complete_matches_`, in the offer.
+  bool has_closed_relay_ = false;
   DiskReservation reservation_;
   WritePipeline pipeline_;
   std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.

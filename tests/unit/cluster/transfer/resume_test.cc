@@ -92,6 +92,23 @@ TEST_F(ResumeTest, SyncDoesNotReuseAFileThatWasDamagedAfterAFailedAttempt) {
   EXPECT_EQ(receiver_.ComputeDigest(receiver_.Download(request_)), ComputeSourceDigest());
 }
 
+TEST_F(ResumeTest, MissingFilesArriveDuringTheVerificationAndDamagedOnesAfterIt) {
+  ReplaceSourceFiles(0, 20);
+  request_.lease.pins_log = true;
+  Unwrap(receiver_.Download(request_));
+  receiver_.machine.disk().FlipBit(GetStagedPath(0), 1000);
+  ReplaceSourceFiles(0, 1);
+  request_.lease.replaces_existing = true;
+  receiver_.machine.disk().options().bytes_per_second = 10 * kFileBytes;
+  receiver_.progress = {};
+  receiver_.StartDownload(request_);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return receiver_.progress.bytes_received > 0; }, 1min));
+  EXPECT_GT(receiver_.progress.unverified_bytes, 10 * kFileBytes);
+  EXPECT_EQ(receiver_.ComputeDigest(receiver_.FinishDownload()), ComputeSourceDigest());
+  EXPECT_EQ(receiver_.progress.bytes_received, 2 * kFileBytes);
+  EXPECT_EQ(receiver_.progress.bytes_done, receiver_.progress.bytes_total);
+}
+
 TEST_F(ResumeTest, RewriteOfAPartialFileIsNotPacedAsADownload) {
   ReplaceSourceFiles(0, 1, {.section_count = 10, .section_bytes = 2'000'000});
   receiver_.LimitTransferRate(2'000'000);
