@@ -22,9 +22,9 @@ bug 327 (reasoned).
 
 **Cost.** A probe per congestion takes 2% of a quiet link. Where bursts occur, a real queue is also
 tolerated for their duration, at most 1 s. In the model that raises the mean queue of a full link from
-about 1 ms to 1.5 to 7 ms.
+about 1 ms to 1 to 5 ms.
 
 **Tests.** `TransferRateScenario.RepairKeepsItsRateThroughUnrelatedLatencyBursts` had 8 MB/s before,
 and has 43 to 48 over 16 seeds. `LinkControllerTest.UnrelatedLatencyBurstsDoNotRatchetRateDown` has
 other patterns, and `RepairYieldsToASaturatedLinkDespiteBursts` the opposite case.
-`tests/known_bugs/cases/latency_bursts_slow_repair.py` runs at 49 MB/s on a busy machine.
+`tests/known_bugs/cases/latency_bursts_slow_repair.py` ran at 49 and 59 MB/s on a busy machine.

@@ -38,8 +38,9 @@ A busy hypervisor delays every message for hundreds of milliseconds, so the octi
 | Choice | Why |
 | --- | --- |
 | A probe before each decrease: the minimum rate for 20 ms plus four times the delay | A queue drains in that time, even behind full socket buffers. A burst of 200 ms ends in it once in five times. |
+| A receiver's probe starts to count once its write queue has stopped growing | Until then its sender is not slowed. In a model with those buffers, the p99 of a slow link's queue was 40 ms without this, and 17 with it; 12 before the probes. With two downloads it stays at 46. |
 | One decrease per probe, by 10% below the measured capacity | The probe has already drained the queue |
-| No probe for a delay within 1.5 times the duration and height of unrelated bursts | Six controllers that each probe every burst stop a chain. Idle nodes learn these bounds before a transfer starts. They decay in 20 s, and the duration shrinks at each congestion. |
+| No probe for a delay within 1.5 times the duration and height of unrelated bursts | Six controllers that each probe every burst stop a chain. Idle nodes learn these bounds before a transfer starts. They decay in 20 s, and by 30% at each congestion. Shrinking only the duration left a third more queue, for 2% more rate. |
 | A bound on the height too | With only the duration, a link with 4 MiB of buffer had a mean queue of 41 ms |
 | A delay that began with a step of 4 ms moves the congested rate down by 5% at most | Its probe may have met the end of a burst. If the capacity has really fallen, the regrowth builds a gradual queue, which is believed. |
 | After 1 s every delay is congestion | Several nodes may fill a shared link, and none alone can drain it |
@@ -56,7 +57,7 @@ real queue. A repair has two controllers, and a migration's chain six. Bursts ha
 | Also undo after every abrupt start | 98%; 1.1 ms | 77%; 1.7 ms | 77%; 1.6 ms | 62% | 88%; 4.5 ms |
 | Also after an abrupt rise within a burst | 98%; 1.1 ms | 92%; 10.7 ms | 89%; 5.4 ms | 66% | 91%; 6.2 ms |
 | The probe, before the duration's margin, the rule for steps and a repair's faster growth | 97%; 0.6 ms | 91%; 3.1 ms | 91%; 2.7 ms | 74% | 88%; 4.5 ms |
-| **The probe** | 97%; 0.6 ms | 93%; 3.9 ms | 94%; 3.1 ms | 83% | 91%; 5.3 ms |
+| **The probe** | 97%; 0.6 ms | 92%; 3.1 ms | 93%; 2.4 ms | 83% | 90%; 4.3 ms |
 
 `simulated_moves repair migration --shard-size 300MB --value-size 4000 --rate 1000` gives, with
 `--burst-percent` at 0 and 30:
@@ -65,12 +66,17 @@ real queue. A repair has two controllers, and a migration's chain six. Bursts ha
 | --- | --- | --- | --- | --- | --- |
 | Before | 7.5 | 38.1 | 9.1 | 75.7 | 9, 37, 15, 37 |
 | Undoing decreases | 7.5 | 11.8 | 9.0 | 23.2 | 10, 37, 15, 37 |
-| **The probe** | 7.6 | 8.8 | 9.2 | 11.5 | 9, 38, 14, 37 |
+| The probe | 7.6 | 8.8 | 9.2 | 11.5 | 9, 38, 14, 37 |
+| **With the receiver's buffers, and [no checkpoint update](urgent-repairs.md#four-repairs-on-seven-vms)** | 7.0 | 8.0 | 9.5 | 11.5 | 9, 37, 20, 37 |
+
+Over three more seeds without bursts, the migration took 9.3 to 10.4 s before and 9.3 to 10.2 s now, both at a
+p99 of 16 to 17.5 ms. On links of 200 Mbit/s (bug 327) and a busy machine, the longest writes in a migration,
+beside a paused replica and at its return were 131, 103 and 83 ms, before the last row's changes.
 
 **What is left.** Noise that drifts instead of stepping often falls by 40% during a probe. With a
-log-normal delay that has a median of 4 ms and lasts 300 ms, the model's repair gets 76% (21% before),
-but its chain only 25% (21%). Counting a congestion below the congested rate as uncertain gained little
-there, and doubled the queue in a surge. A surge's queue now stands twice as long, because clients that
+log-normal delay that has a median of 4 ms and lasts 300 ms, the model's repair gets 67% (21% before),
+but its chain only 24% (21%). Counting a congestion below the congested rate as uncertain gained little
+there, and doubled the queue in a surge. A surge's queue now stands almost twice as long, because clients that
 take 73% of the link drain it too slowly for some probes.
 
 ## Wrong guesses

@@ -74,6 +74,27 @@ with a floor of 400 MB/s before, and 0.9 and 1.3 times after. The longest write 
 paused replica on links of 200 Mbit/s (bug 327) was 819 ms, and is 449 and, with the floor's new
 start, 305 ms. Those runs did not alternate, and the machine's load varied between 50 and 280.
 
+## On seven VMs
+
+Eight shards at 8,300 writes/s each, on 500 Mbit/s; one run per row, on different VMs.
+
+| Version | MB | Until the first byte; files; indexes and tail, s | Total, s | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.5, begun with a backlog of 7 s beside four syncs | 485 | | 71 | 30,147 |
+| Before the link's probe, alone | 458 | 2.4; 13.7; 3.3 | 19.4 | 65 |
+| **With [the probe](link-controller.md#delays-that-the-transfer-does-not-cause)** | 447 | 1.8; 11.4; 3.4 | 16.6 | 51 |
+
+**A wrong guess: that the chain was slow.** In both later runs its three copies finished within 30 ms of each
+other. The simulator reproduces the first row's duration with latency bursts alone: 76 s, and 11.5 s with the
+probe. Each of a chain's six link controllers then fell to its minimum.
+
+A relay could also make up for only 2 ms of a late wakeup, and yielded before each frame. It now gets 10 ms.
+`RateAllocatorTest.RelayThatWakesLateKeepsItsRate` shows that loss; its gain on the VMs was not measured alone.
+
+The files now run at 41 MB/s, where a relay with a primary has about 52 to spare. Loading the indexes takes
+2.8 s, on disks that are at their 3,000 reads per second. The longest write of a migration was 117 and 137 ms,
+and 100 ms in a replacement of 7.9 GB (one of two generators), so the target of 100 ms is narrowly missed.
+
 ## What is left
 
 - **The p99 in a migration is not within 1.25 times that at rest** where the link is its limit. A write

@@ -62,6 +62,29 @@ slow. The view has no sizes or rates, and shards are about equal, so the unit is
 that a spare gets one copy instead of four, until a rebalance. Draining a node that is down uses the
 same rule.
 
+## Four repairs on seven VMs
+
+Eight shards at 8,300 writes/s each, on 500 Mbit/s and 3,000 IOPS. A server is cut off and drained. One run per
+row, on the same VMs. The times count from 2 s before the cut.
+
+| Version | GB | First bytes, s | Last bytes, s | End, s | MB/s onto the spare; onto the serving node |
+| --- | --- | --- | --- | --- | --- |
+| Before | 7.5 | 10 to 23 | 100 to 112 | 122 | 38; 41 |
+| The link's probe | 6.6 | 9 to 13 | 58, 66, 96, 96 | 106 | 53; 43 |
+
+**Three zones of two servers leave two targets,** the spare and the lost node's neighbor. That one receives 3.7 GB
+beside 9 MB/s of its own logs and 5 of the new copies', which takes 77 s. With the probe its link carried 57 to 62 of
+62.5 MB/s, so the pacing is no longer the limit. Its log round trip was 11 to 18 ms instead of 6 to 9; the mean commit
+of all shards took 11.9 ms, against 12.2. Using the other zones' nodes would halve the time, but each such copy would
+have to move again, and a large cluster has no shortage of targets (reasoned).
+
+| Other time | Seconds | Change |
+| --- | --- | --- |
+| Two repairs shared one source's link | Up to half of their rate | [Sources are spread](move-sources.md#several-transfers-at-once) |
+| The wait for a [checkpoint update](file-shipping.md) that never came in time | 3.3 to 4.5 | A repair skips the update on a link that is slower than the replay |
+| The source's checkpoint, before the first byte | 1.5 to 19 | None. Starting from the previous one needs a second offer. |
+| Loading the indexes, on a disk at its IOPS cap | 1.6 to 11.5 | None |
+
 ## Measurements
 
 `bench/throttled-moves repair` kills a node and times its copies' syncs from their start to their

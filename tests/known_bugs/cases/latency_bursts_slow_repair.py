@@ -5,7 +5,6 @@ throttled.
 Trigger: a replica is killed and drained, while the primary's link has 8 ms more latency for 0.4 s
 of every second, as with a busy hypervisor. Those bursts do not depend on the repair.
 Expected: the files arrive at 24 MB/s or more, which is half of the promised rate.
-Actual: each burst counts as a saturated link, and the repair's floor sinks toward 8 MB/s.
 The control has no bursts.
 """
 

@@ -4,8 +4,6 @@ Each node has 3,000 IOPS, 150 MiB/s and 500 Mbit/s, and both shards take 1,000 w
 Trigger: a planned failover of the target shard once 85% of a migration of 700 MB has arrived on
 its copies. The planner makes such handovers by itself, also during a migration.
 Expected: the rest takes less time than the first 85% did.
-Actual: the three copies read all their staged files again, one copy after another, while `status`
-shows no progress and no reason. That takes longer than the download that it saves.
 The control has no failover.
 Requires cgroup v1.
 """
