@@ -142,16 +142,27 @@ mostly for the tick's slowest cold read (reasoned).
 That wait was free while the round took longer. A node near its read cap asks a peer for some values,
 which takes a round trip. Such a request missed the batch anyway, after all others had waited for it
 until the middle of the tick. A group therefore no longer waits for a peer read that is expected to
-take half of the interval. We expected 1.4 ms on nodes with two primaries. The VM runs above resolve no gain.
+take half of the interval.
+
+We expected 1.4 ms on nodes with two primaries, and the runs above resolve no gain at all. So four
+variants alternated every 0.2 s in one run on the throttled VMs. The figure is the change of a reply's
+mean wait for its commit, over 65 windows of 5 s on the five nodes with a primary.
+
+| Variant | Median; quartiles, ms | Verdict |
+| --- | --- | --- |
+| The group waits for peer reads, as before | +0.18; +0.09 to +0.34 | The change gains 0.18 ms, on nodes with one primary too |
+| It also waits for local reads only while one completes every 0.4 ms | +0.01; -0.07 to +0.14 | Rejected: no gain |
+| The delayed feed is flushed only right behind a batch, so that it queues before none | +0.10; -0.05 to +0.27 | Rejected. Presumably its sender and its bytes then delay that batch. |
 
 | Other suspect | Finding |
 | --- | --- |
 | Waiting for the previous commit or log write | Commits already overlap, and a log write takes 0.6 of a tick's 4 ms (from the code and the metrics) |
 | The prompt replica's tick, or the primary's before it sees an acknowledgement | Peer messages wake a loop at once (from the code) |
-| Commit pacing | At rest at most 0.03% of the log writes took over 8 ms, so the pacer had no series of stalls to react to |
+| Commit pacing | At rest at most 0.03% of the log writes took over 8 ms before the change, so the pacer presumably set no limit. Starved VMs later had up to 1.9%. |
 | A shorter tick, on the old version | `--wakeup-interval` 1 ms and 1.5 ms cut the tick's wait from 2.0 to 1.0 and 1.5 ms, but the commit rose to 7.8 and 8.0 ms. The log writes rose only from 640 to 720 per second and node, so the write cap presumably paced them. One run each. |
 
-**The target of 9.4 ms is missed,** with means of 10.8 to 12.1 ms. On the quietest machines the parts
+**The target of 9.4 ms is missed,** with means of 10.8 to 12.1 ms, and 16 and 21 ms on starved
+load hosts. On the quietest machines the parts
 are 3.1 for the client and its network, 2.0 for the tick, 0.9 for cold reads and 3.9 for the commit, or 9.9 (an
 estimate from two runs). The limit of 4.7 ms assumed round trips of 2 ms, and these took 2.2 to 2.9.
 The tick is what remains, and the write cap keeps it at 4 ms.
