@@ -97,7 +97,7 @@ differences count. The last two columns are the median and the p99 in ms, as the
 
 Send threads cost 3.6 µs per request at 60,000/s, and a tick of 4 ms saved most of that at the same
 p99. So a thread now doubles its interval at 85% load, and starts send threads at 92% as before. That
-policy itself was **not measured**.
+policy itself was **not measured**. [tick-length.md](tick-length.md) has the current one.
 
 | Also tried | Result |
 | --- | --- |
