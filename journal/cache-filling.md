@@ -16,8 +16,8 @@ A primary that has restarted or taken over refilled its cache with one read per 
 | Copy another copy's cache | [Exists](peer-reads.md#warming-a-cache) for planned replacements. After a crash the only warm cache is gone. |
 | **Count the misses of each segment, and scan the one with the most per byte** | Chosen. It needs no stored state, so it also covers failovers, planned handovers and a migration's target. A few hundred misses are enough: one shard's segments had 0 to 32 of the first 190. |
 
-`CacheFiller` starts only if the disk is above 75% of its learned IOPS cap and a sixteenth of the cache is free. So a fast disk and a full cache never scan, and a cold read pays one increment. It stops at the
-occupancy at which the cache begins to select. Scanned values get the priority of a key that was written once, so any value that is used displaces them.
+`CacheFiller` starts only if the disk is above 75% of its learned IOPS cap and the cache is clearly not full. So a fast disk and a full cache never scan, and a cold read pays one increment. It stops when the
+memory is full. Scanned values get the priority of a key that was written once, so any value that is used displaces them.
 
 It is not paced by the background scheduler, which would slow it most when it is needed. Sixteen reads of 256 KiB queue with the 48 small ones, which gives them a quarter of the IOPS and about all of the bandwidth.
 The node's other primaries are slower for those seconds.
@@ -36,6 +36,11 @@ Six nodes as processes on a busy machine, with cgroup throttles of 600 reads/s a
 | --- | --- | --- | --- | --- | --- |
 | Before | 0.9 s | 2.1 s | 2.3 s | 4.6 s | 8.2 s |
 | Now | 0.9 s | 0.17 s | 26 ms | 18 ms | |
+
+That version stopped at two thirds of the capacity, where the cache begins to select. At 19,000 requests/s, in three alternating runs, filling all of it lowered the cold reads of seconds 10 to 14 from
+13,400, 13,700 and 14,600 to 12,200, 13,400 and 13,600. The longer scan delayed the recovery by 1 to 2 s in three of five pairs, but the shorter one once left a backlog that grew.
+
+On throttled VMs with 1 GB per shard, the shorter scan took 3 s. A node with two primaries then missed 0.17 values per request instead of 0.20, and one with a single primary 0.135 instead of 0.27.
 
 **Where it gains little.** With segments of 12 MiB, which is about a whole cache, and data that several runs had mixed, the same load was still 4 s behind after 24 s. The best segment has only about four times the
 mean density of misses, so the result is a cache of recent writes and not one of the most frequent keys. Counts per key could select within a segment after a failover; that was not built.
