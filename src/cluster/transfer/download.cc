@@ -8,8 +8,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <functional>
-#include <map>
 #include <span>
 #include <utility>
 #include <vector>
@@ -17,9 +15,8 @@
 #include "base/checksum.h"
 #include "base/huge_page_retention.h"
 #include "base/logging.h"
-#include "cluster/transfer/file_verification.h"
 #include "cluster/transfer/frame_compression.h"
-#include "cluster/transfer/staged_file_matcher.h"
+#include "cluster/transfer/staged_file_reuse.h"
 #include "cluster/transfer/staged_file_writer.h"
 #include "cluster/transfer/striped_connection.h"
 #include "cluster/transfer/throughput_meter.h"
@@ -31,7 +28,6 @@ namespace {
 
 constexpr size_t kMaxWritesInFlight = 4;
 constexpr size_t kMaxFinishingFiles = 8;
-constexpr size_t kOpenConcurrency = 8;
 // A power loss costs at most 1/kSyncsPerTransfer of the transfer, plus what is in flight.
 constexpr uint64_t kSyncsPerTransfer = 64;
 // Every message to this node waits behind what its downloads have in the network. Together they get
@@ -70,10 +66,11 @@ class Download {
         progress_(progress),
         pipeline_{context_.files, state.is_repair ? WorkClass::kRepair : request_.work_class,
                   Semaphore(runtime_, kMaxWritesInFlight)},
+        reuse_(store, {id, IsMigration(request_), MustVerifyReusedFiles(request_)}, offer_,
+               pipeline_, progress),
         finishing_permits_(runtime_, kMaxFinishingFiles),
         file_finished_(runtime_),
         finishing_files_(runtime_) {}
-  ~Download() { progress_.unverified_bytes = 0; }
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
 
@@ -88,18 +85,6 @@ class Download {
   }
 
  private:
-  struct PartialFile {
-    StagedFile staged;
-    std::unique_ptr<StagedFileWriter> writer;
-  };
-
-  struct StagedMatch {
-    size_t index;  // In the offer.
-    StagedFile staged;
-    OfferedFile offered;  // As the source has sent it.
-    uint64_t byte_count;
-  };
-
   Task<Status> OpenStripe() {
     CO_ASSIGN_OR_RETURN(auto stripe,
                         co_await WithTimeout(runtime_, kSilenceTimeout,
@@ -170,16 +155,13 @@ class Download {
   Task<Result<DownloadOutcome>> DownloadOffer() {
     CO_ASSIGN_OR_RETURN(offer_, co_await Receive<Offer>());
     token_ = connection_.previous().payload();
-    CO_RETURN_IF_ERROR(co_await OpenStagedFiles());
+    CO_RETURN_IF_ERROR(co_await reuse_.OpenFiles(state_.update.open_files));
     if (DetectLostFile()) co_return DownloadOutcome::kReleasedFileLost;
     // The copies that wait for the offer then verify their own files at the same time.
     if (IsRelayed() && progress_.unverified_bytes > 0) PublishOffer();
-    CO_RETURN_IF_ERROR(co_await VerifyStagedFiles(partial_matches_));
+    CO_RETURN_IF_ERROR(co_await reuse_.ResumePartialFiles());
     CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
-    std::vector<size_t> missing_indexes;
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      if (!reused_files_[index].file) missing_indexes.push_back(index);
-    }
+    const std::vector<size_t> missing_indexes = reuse_.ListMissingIndexes();
     const uint64_t missing_bytes = progress_.bytes_total - progress_.bytes_done;
     const auto& check_offer = state_.update.check_offer;
     Status accepted = check_offer ? check_offer(offer_.cut_address, missing_bytes) : Status{};
@@ -198,14 +180,13 @@ class Download {
     const absl::Cleanup end_download = [this] { --context_.scheduler.download_count(); };
     const HugePageRetention buffer_pages;
     CO_RETURN_IF_ERROR(co_await JoinStripes());
-    PublishVerifiedFiles();
     finishing_files_.Spawn(RunVerification());
     CO_RETURN_IF_ERROR(co_await ReceiveFiles(missing_indexes));
-    if (!damaged_indexes_.empty()) {
+    if (!reuse_.damaged_indexes().empty()) {
       CO_RETURN_IF_ERROR(co_await staging_.WaitUntilDurable());
       if (DetectLostFile()) co_return DownloadOutcome::kReleasedFileLost;
-      CO_RETURN_IF_ERROR(co_await ReserveSpace(damaged_indexes_));
-      CO_RETURN_IF_ERROR(co_await ReceiveFiles(damaged_indexes_));
+      CO_RETURN_IF_ERROR(co_await ReserveSpace(reuse_.damaged_indexes()));
+      CO_RETURN_IF_ERROR(co_await ReceiveFiles(reuse_.damaged_indexes()));
     }
     // The files are complete even without a reply. The source's lease then expires.
     const Result<FinishReply> reply = co_await FinishSession(/*is_abandoned=*/false);
@@ -233,137 +214,15 @@ class Download {
     state_.changed.NotifyAll();
   }
 
-  void PublishReusedFile(size_t index) {
-    state_.files[index].file = reused_files_[index].file;
-    state_.changed.NotifyAll();
-    Send(FileConfirmation{index});
-  }
-
-  void PublishVerifiedFiles() {
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      if (reused_files_[index].file &&
-          !std::ranges::binary_search(complete_matches_, index, std::greater(),
-                                      &StagedMatch::index)) {
-        PublishReusedFile(index);
-      }
-    }
-  }
-
-  Task<Status> OpenStagedFiles() {
-    StagedFileMatcher matcher(staging_.ListFiles(id_));
-    for (const FileSetEntry& entry : state_.update.open_files) {
-      open_files_.emplace(entry.file->data_file()->id(), entry.file);
-    }
-    for (const OfferedFile& offered : offer_.files) {
-      reused_files_.push_back({nullptr, offered.dropped_slots, offered.tag});
-    }
-    co_await runtime_.file_system().WaitForCancelledOperations();
-    const auto open_file = [&](size_t index) -> Task<Status> {
-      const OfferedFile offered = offer_.files[index];
-      std::optional<StagedFile> staged = matcher.TakeMatch(offered, IsMigration(request_));
-      if (!staged) co_return {};
-      if (IsMigration(request_)) OmitSlots(*staged, offered.dropped_slots);
-      const Status status = co_await OpenStagedFile(index, *staged);
-      if (!status) co_return UnstageIfCorrupt(staged->id, status);
-      if (!staged->is_complete || MustVerifyReusedFiles(request_) ||
-          !staging_.IsVerified(staged->id)) {
-        const uint64_t byte_count = offer_.files[index].live_bytes;
-        (staged->is_complete ? complete_matches_ : partial_matches_)
-            .push_back({index, *staged, offered, byte_count});
-        progress_.unverified_bytes += byte_count;
-      }
-      co_return {};
-    };
-    CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(runtime_, offer_.files.size(), kOpenConcurrency, open_file));
-    for (const auto& [file_id, staged] : matcher.unmatched()) staging_.Remove(id_, file_id);
-    // A copy that is relayed to lacks the last files, if any.
-    std::ranges::sort(complete_matches_, std::greater(), &StagedMatch::index);
-    progress_.bytes_total = progress_.bytes_done = 0;
-    for (size_t index = 0; index < offer_.files.size(); ++index) {
-      progress_.bytes_total += offer_.files[index].live_bytes;
-      if (reused_files_[index].file) progress_.bytes_done += offer_.files[index].live_bytes;
-    }
-    co_return {};
-  }
-
   // It needs only the disk, so it runs beside the download of the missing files.
   Task<> RunVerification() {
-    Status status = co_await VerifyStagedFiles(complete_matches_);
+    Status status = co_await reuse_.VerifyCompleteFiles([this](size_t index, SectionFileRef file) {
+      state_.files[index].file = std::move(file);
+      state_.changed.NotifyAll();
+      Send(FileConfirmation{index});
+    });
     if (finish_status_) finish_status_ = std::move(status);
     file_finished_.NotifyAll();
-  }
-
-  Task<Status> VerifyStagedFiles(std::span<const StagedMatch> matches) {
-    const auto verify_file = [&](size_t match_index) -> Task<Status> {
-      const StagedMatch& match = matches[match_index];
-      const Status status = co_await (match.staged.is_complete ? VerifyCompleteFile(match)
-                                                               : ResumePartialFile(match));
-      progress_.unverified_bytes -= match.byte_count;
-      co_return UnstageIfCorrupt(match.staged.id, status);
-    };
-    co_return co_await RunConcurrently(runtime_, matches.size(), kOpenConcurrency, verify_file);
-  }
-
-  Status UnstageIfCorrupt(FileId id, Status status) {
-    if (status || status.error().code != ErrorCode::kCorruption) return status;
-    staging_.Remove(id_, id);
-    return {};
-  }
-
-  // An import's files stay staged. A later run of the migration must not take one of them for the
-  // sections that this import drops, or the store would list that file twice.
-  void OmitSlots(StagedFile& staged, const SlotSet& slots) {
-    if ((slots - staged.omitted_slots).empty()) return;
-    staged.omitted_slots = staged.omitted_slots | slots;
-    staging_.Put(id_, staged);
-  }
-
-  Task<Status> OpenStagedFile(size_t index, StagedFile staged) {
-    CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(staged.id));
-    if (!staged.is_complete) co_return {};
-    if (const auto open_file = open_files_.find(staged.id); open_file != open_files_.end()) {
-      reused_files_[index].file = open_file->second;
-    } else {
-      CO_ASSIGN_OR_RETURN(reused_files_[index].file,
-                          co_await SectionFile::Open(file, staged.checksum));
-    }
-    offer_.files[index].live_bytes = CountLiveBytes(reused_files_[index]);
-    offer_.files[index].is_released = false;
-    runtime_.ReachProbe("transfer.file_reused");
-    co_return {};
-  }
-
-  Task<Status> VerifyCompleteFile(StagedMatch match) {
-    const Status status =
-        co_await VerifyStagedFile(context_.files, reused_files_[match.index], pipeline_.work_class,
-                                  pipeline_.completed_io_count);
-    if (status) {
-      staging_.MarkVerified(match.staged.id);
-      PublishReusedFile(match.index);
-    }
-    if (status || !IsMediaError(status.error())) co_return status;
-    LogWarning("downloading a staged file again: {}", status.error());
-    reused_files_[match.index].file = nullptr;
-    offer_.files[match.index] = match.offered;
-    damaged_indexes_.push_back(match.index);
-    progress_.bytes_done -= match.byte_count;
-    staging_.Remove(id_, match.staged.id);
-    co_return {};
-  }
-
-  Task<Status> ResumePartialFile(StagedMatch match) {
-    CO_ASSIGN_OR_RETURN(const FileRef file, context_.files.Find(match.staged.id));
-    CO_ASSIGN_OR_RETURN(auto writer,
-                        co_await StagedFileWriter::Resume(pipeline_, file, match.staged.checksum));
-    if (writer->data_bytes() == match.offered.live_bytes) {
-      progress_.bytes_done += writer->verified_bytes();
-      partial_files_[match.index] = {std::move(match.staged), std::move(writer)};
-      runtime_.ReachProbe("transfer.file_resumed");
-    } else {
-      staging_.Remove(id_, match.staged.id);  // The source no longer sends some of its sections.
-    }
-    co_return {};
   }
 
   // FetchImport serves a record that may be committed. A backup has no store, and so no reserve.
@@ -376,7 +235,7 @@ class Download {
   Task<Status> ReserveSpace(std::span<const size_t> indexes) {
     uint64_t required_bytes = 0;
     for (const size_t index : indexes) {
-      if (!partial_files_.contains(index)) required_bytes += EstimateDiskBytes(index);
+      if (!reuse_.partial_files().contains(index)) required_bytes += EstimateDiskBytes(index);
     }
     CO_ASSIGN_OR_RETURN(reservation_, co_await context_.disk_space->Reserve(
                                           runtime_, ChooseSpacePriority(), required_bytes));
@@ -415,8 +274,8 @@ class Download {
         std::max(kBackgroundStepBytes,
                  std::max(progress_.bytes_total, state_.transfer_bytes) / kSyncsPerTransfer);
     for (const size_t index : indexes) {
-      const auto partial = partial_files_.find(index);
-      RequestFile(index, partial == partial_files_.end()
+      const auto partial = reuse_.partial_files().find(index);
+      RequestFile(index, partial == reuse_.partial_files().end()
                              ? 0
                              : partial->second.writer->verified_chunk_count());
     }
@@ -487,7 +346,7 @@ class Download {
     file_options_ = Decode<FileOptions>(connection_.previous().payload()).value_or(FileOptions{});
     is_file_compressible_ = IsMigration(request_) && header.kind == FileKind::kRangeRun;
     if (IsRelayed()) co_await state_.relay.Push({{index}, {index, 0}, header, Buffer()});
-    if (auto partial = partial_files_.extract(index)) {
+    if (auto partial = reuse_.partial_files().extract(index)) {
       const StagedFile& staged = partial.mapped().staged;
       if (staged.checksum == ComputeChecksum(header.directory))
         co_return std::move(partial.mapped());
@@ -604,18 +463,10 @@ class Download {
   bool is_file_compressible_ = false;
 
   Offer offer_;
-  FileSet
-      reused_files_;  // Corresponds to offer_.files. Null unless an earlier attempt completed it.
-  std::map<FileId, SectionFileRef> open_files_;  // Of state_.update.
-  // The staged files that must be read before they are used. The complete ones are in descending
-  // order.
-  std::vector<StagedMatch> complete_matches_;
-  std::vector<StagedMatch> partial_matches_;
-  std::vector<size_t> damaged_indexes_;  // Of `complete_matches_`, in the offer.
   bool has_closed_relay_ = false;
   DiskReservation reservation_;
   WritePipeline pipeline_;
-  std::map<size_t, PartialFile> partial_files_;  // Of earlier attempts, by index in the offer.
+  StagedFileReuse reuse_;
   uint64_t unsaved_bytes_ = 0;  // Of the files begun since the last requested write of `staging_`.
   size_t unsynced_file_count_ = 0;  // Missing or being written.
   Semaphore finishing_permits_;
