@@ -57,7 +57,8 @@ real queue. A repair has two controllers, and a migration's chain six. Bursts ha
 | Also undo after every abrupt start | 98%; 1.1 ms | 77%; 1.7 ms | 77%; 1.6 ms | 62% | 88%; 4.5 ms |
 | Also after an abrupt rise within a burst | 98%; 1.1 ms | 92%; 10.7 ms | 89%; 5.4 ms | 66% | 91%; 6.2 ms |
 | The probe, before the duration's margin, the rule for steps and a repair's faster growth | 97%; 0.6 ms | 91%; 3.1 ms | 91%; 2.7 ms | 74% | 88%; 4.5 ms |
-| **The probe** | 97%; 0.6 ms | 92%; 3.1 ms | 93%; 2.4 ms | 83% | 90%; 4.3 ms |
+| The probe, where a decrease from above 48 MB/s always stops there | 97%; 0.6 ms | 92%; 3.1 ms | 93%; 2.4 ms | 83% | 90%; 4.3 ms |
+| **The probe** | 96%; 0.6 ms | 85%; 1.9 ms | 88%; 2.1 ms | 83% | 90%; 4.2 ms |
 
 `simulated_moves repair migration --shard-size 300MB --value-size 4000 --rate 1000` gives, with
 `--burst-percent` at 0 and 30:
@@ -74,7 +75,7 @@ p99 of 16 to 17.5 ms. On links of 200 Mbit/s (bug 327) and a busy machine, the l
 beside a paused replica and at its return were 131, 103 and 83 ms, before the last row's changes.
 
 **What is left.** Noise that drifts instead of stepping often falls by 40% during a probe. With a
-log-normal delay that has a median of 4 ms and lasts 300 ms, the model's repair gets 67% (21% before),
+log-normal delay that has a median of 4 ms and lasts 300 ms, the model's repair gets 61% (21% before),
 but its chain only 24% (21%). Counting a congestion below the congested rate as uncertain gained little
 there, and doubled the queue in a surge. A surge's queue now stands almost twice as long, because clients that
 take 73% of the link drain it too slowly for some probes.
@@ -84,6 +85,11 @@ take 73% of the link drain it too slowly for some probes.
 - **That a model with one controller is enough.** The first design looked finished in it. The simulator's
   chain showed that each controller's decrease leaves the others below their rates, which they took for
   a full link.
+- **That a decrease from above a repair's floor should stop at the floor.** The next clean window raised the
+  rate above it again, so it never fell further. The VMs showed it: a source with 46 MB/s to spare stayed at
+  48, its round trip was 11 to 16 ms, and the mean commit of all shards 17 ms instead of 12. The model's
+  link had 52 to spare. Such a decrease now stops at the floor only if the delay is within the repair's
+  target. `RepairYieldsOnALinkJustBelowItsFloor` had a mean queue of 3.6 ms, and has 1.7.
 - **That bursts of one length are the easy case.** The tolerated duration converged to that length, so
   each probe met the end of a burst. It now rises once a burst reaches 80% of it.
 - **A target of 1 ms on the lower quartile.** On throttled VMs the delay is a step: 1.5 ms at any rate

@@ -89,8 +89,9 @@ void LinkController::FinishWindow(double seconds, WindowDelays delays, bool has_
   const bool is_active = was_probing || window_.IsActive(min_rate);
   UpdateBaseline(seconds, delay, is_active);
 
+  const double repair_target_delay = kRepairTargetDelay + kBaselineFactor * baseline_delay_;
   const bool exceeds_target =
-      delay > (is_urgent ? kRepairTargetDelay : kTargetDelay) + kBaselineFactor * baseline_delay_;
+      delay > (is_urgent ? repair_target_delay : kTargetDelay + kBaselineFactor * baseline_delay_);
   const std::optional<CongestionDetector::Congestion> congestion =
       detector_.RecordWindow({.seconds = seconds,
                               .delay = delay,
@@ -100,7 +101,9 @@ void LinkController::FinishWindow(double seconds, WindowDelays delays, bool has_
                               .exceeds_target = exceeds_target,
                               .reflects_rate = is_active && !shows_earlier_rate});
   if (congestion) {
-    return DecreaseRate(*congestion, has_repair && !is_urgent ? RepairFloor::kMaxRate : min_rate);
+    const bool keeps_floor = has_repair && congestion->window.delay <= repair_target_delay;
+    return DecreaseRate(*congestion,
+                        keeps_floor ? std::min(rate_, RepairFloor::kMaxRate) : min_rate);
   }
   if (was_probing) return;
 

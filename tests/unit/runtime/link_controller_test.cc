@@ -173,6 +173,16 @@ TEST_F(LinkControllerTest, RepairYieldsToASaturatedLinkDespiteBursts) {
   EXPECT_LT(RunLink(20s).mean_queue_seconds, 0.002);
 }
 
+TEST_F(LinkControllerTest, RepairYieldsOnALinkJustBelowItsFloor) {
+  is_repair = true;
+  capacity = 0.95 * RepairFloor::kMaxRate;
+  burst_duration = 200ms;
+  RunLink(10s);
+  const Measurement result = RunLink(60s);
+  EXPECT_GT(result.utilization, 0.8);
+  EXPECT_LT(result.mean_queue_seconds, 0.003);
+}
+
 TEST_F(LinkControllerTest, RepairThatPausesKeepsItsRate) {
   is_repair = true;
   for (int step = 0; step < 50; ++step) {
