@@ -57,8 +57,8 @@ was not examined.
 ## The target
 
 Among the nodes that keep hosts and zones distinct and have room, a repair takes the one with the
-fewest downloads, and only then the one with the fewest copies. An overloaded node counts as twice as
-slow. The view has no sizes or rates, and shards are about equal, so the unit is one copy. The cost is
+fewest downloads, and only then the one with the fewest copies. An overloaded node counts as a third
+slower. The view has no sizes or rates, and shards are about equal, so the unit is one copy. The cost is
 that a spare gets one copy instead of four, until a rebalance. Draining a node that is down uses the
 same rule.
 
@@ -71,12 +71,22 @@ row, on the same VMs. The times count from 2 s before the cut.
 | --- | --- | --- | --- | --- | --- |
 | Before | 7.5 | 10 to 23 | 100 to 112 | 122 | 38; 41 |
 | The link's probe | 6.6 | 9 to 13 | 58, 66, 96, 96 | 106 | 53; 43 |
+| Before, again, with a starved survivor | 7.3 | 5 to 16 | 86 to 125 | 133 | 40; 34 |
+| The probe, spread sources and no update, with two starved nodes | 7.3 | 4, 11, 13, 50 | 51, 79, 97, 105 | 106 | 39; 39 |
 
 **Three zones of two servers leave two targets,** the spare and the lost node's neighbor. That one receives 3.7 GB
 beside 9 MB/s of its own logs and 5 of the new copies', which takes 77 s. With the probe its link carried 57 to 62 of
 62.5 MB/s, so the pacing is no longer the limit. Its log round trip was 11 to 18 ms instead of 6 to 9; the mean commit
 of all shards took 11.9 ms, against 12.2. Using the other zones' nodes would halve the time, but each such copy would
 have to move again, and a large cluster has no shortage of targets (reasoned).
+
+The last row's copies became voters 1 to 4 s after their last byte, instead of 5 to 10. That run showed three more
+faults. Their corrections have unit tests, and no run on VMs yet:
+
+- Two repairs shared a source, because the other survivor was `cpu-starved`, which outranked the uploads. It no longer does.
+- That source [did not yield](link-controller.md#wrong-guesses) below 48 MB/s.
+- One repair started 36 s late. It waited for the spare's third download, which tied with the second one of a starved
+  node at the assumed factor of 1.5. The second row measured 1.2, and the factor is now 4/3.
 
 | Other time | Seconds | Change |
 | --- | --- | --- |

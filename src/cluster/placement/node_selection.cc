@@ -9,9 +9,10 @@
 namespace pinkv {
 namespace {
 
-// The relative duration of a download. An overloaded node is slower, but beats a second download.
-constexpr size_t kDownloadDuration = 2;
-constexpr size_t kOverloadedDownloadDuration = 3;
+// The relative duration of a download. An overloaded node is slower, but its first download beats
+// another node's second one, and its second a third one, which would have to wait.
+constexpr size_t kDownloadDuration = 3;
+constexpr size_t kOverloadedDownloadDuration = 4;
 
 using PlacementsByFirstNode = std::map<std::string, std::vector<PlacementRecord*>>;
 

@@ -63,13 +63,14 @@ UploadCounts CountOtherUploads(const ClusterView& view, ShardId shard) {
   return counts;
 }
 
+// A shared link halves the rate, whereas a machine that is starved of CPU can still fill one.
 // A replica that stays has to produce newer files anyway, and a replaced one then need not.
 SourceRank RankSyncSource(const ClusterView& view, const ShardRecord& record,
                           const PlacementRecord& placement, const UploadCounts& upload_counts,
                           const Member& member) {
   return {view.HasNodeFlag(member.node, &NodeRecord::is_down),
-          view.HasNodeFlag(member.node, &NodeRecord::is_cpu_starved),
           upload_counts.GetCount(member.node),
+          view.HasNodeFlag(member.node, &NodeRecord::is_cpu_starved),
           member.copy == record.primary,
           !IsPlaced(placement, member.node),
           member.copy};

@@ -28,7 +28,7 @@ bool NeedsRepair(const ClusterView& view, const ShardRecord& record,
 UploadCounts CountOtherUploads(const ClusterView& view, ShardId shard);
 
 // The member with the lowest result is the preferred source of a sync.
-using SourceRank = std::tuple<bool, bool, size_t, bool, bool, CopyId>;
+using SourceRank = std::tuple<bool, size_t, bool, bool, bool, CopyId>;
 SourceRank RankSyncSource(const ClusterView& view, const ShardRecord& record,
                           const PlacementRecord& placement, const UploadCounts& upload_counts,
                           const Member& member);

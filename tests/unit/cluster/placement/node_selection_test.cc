@@ -60,6 +60,16 @@ TEST(NodeSelectionTest, SpreadsCopiesAndPrimariesEvenly) {
   }
 }
 
+TEST(NodeSelectionTest, SecondRepairOfAnOverloadedNodeBeatsAThirdOneOfASpare) {
+  ClusterView view = MakeView(3, 3);
+  view.nodes["spare"].record = {.name = "spare", .zone = "z0"};
+  view.nodes["n0"].record.is_overloaded = true;
+  const std::vector<std::string> peers = {"n1", "n2"};
+  view.placements[ShardId{0}].record.nodes = {"n0", "n1", "n2"};
+  EXPECT_EQ(NodeSelector(view, {}).SelectRepairNode(peers, {{"n0", 1}, {"spare", 1}}), "spare");
+  EXPECT_EQ(NodeSelector(view, {}).SelectRepairNode(peers, {{"n0", 1}, {"spare", 2}}), "n0");
+}
+
 TEST(NodeSelectionTest, RepairsOfALostNodeGoToDifferentNodesDespiteASpare) {
   ClusterView view = MakeView(15, 3);
   for (PlacementRecord& placement : PlaceAllShards(view, 20)) {

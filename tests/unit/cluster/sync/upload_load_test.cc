@@ -67,6 +67,12 @@ TEST_F(UploadLoadTest, ReportedSourceReplacesThePredictedOne) {
   EXPECT_EQ(SelectSource(second), "b");
 }
 
+TEST_F(UploadLoadTest, StarvedNodeComesLastUnlessTheOtherOneIsBusy) {
+  view_.nodes["b"].record.is_cpu_starved = true;
+  EXPECT_EQ(SelectSource(AddRepair("a", "b")), "a");
+  EXPECT_EQ(SelectSource(AddRepair("a", "b")), "b");
+}
+
 TEST_F(UploadLoadTest, OnlyUnfinishedTransfersCount) {
   const ShardId healthy = AddShard({"a", "b", "c"}, {"a", "b", "c"});
   AddShard({"a", "b", "lost"}, {"a", "b", "lost"});
