@@ -30,17 +30,18 @@ closed loop. The latency gate is about 19 ms, and the p99 at rest is 20 to 30 ms
 
 | | Before | Now |
 | --- | --- | --- |
-| Restart: writes/s once all shards serve; 58,000 are offered | 42,000 to 49,000 | 61,000 to 66,000 |
-| Restart: longest backlog | 30 s, the clients' timeout | 23 s |
-| Restart: normal after | 170 s | 100 s |
+| Restart: writes/s once all shards serve; 58,000 are offered | 42,000 to 49,000 | 58,000 to 66,000 |
+| Restart: longest backlog | 30 s, the clients' timeout | 23 and 27 s |
+| Restart: normal after | 170 s | 100 and 105 s |
 | A machine is lost: write p50 until its repair | 16 ms | 18 and 21 ms |
 | The same, p99 | 420 ms | 63 and 105 ms |
 | The same, time until no shard's p99 exceeds 250 ms | 33 s | 4 and 5 s |
 
 At this load a loss left no lasting backlog before either. Its misses did not change: a node with an
 old and a new primary had 0.144 to 0.148 per request in all three runs, since a replica caches what is
-written. So the gain there is probably that of the reads' distribution. Neither the loss at 8,300 nor
-the last version of the scan has run on VMs.
+written. So the gain there is probably that of the reads' distribution. The loss at 8,300, which had
+stayed 30 s behind, was not repeated. The second restart had the scan that fills the whole cache: 0.151
+reads per request instead of 0.162, but no earlier end. One of its VMs lost 1.5 cores.
 
 **The target, the gates after 5 s, is missed.**
 
