@@ -50,6 +50,20 @@ That is a tenth of the execution, or **3% of the user time**. A second run found
 | Staged prefetches from a cold entry to its file, through four objects | 327 samples; 244, and 94 in the prefetch | Rejected |
 | `memcpy` and a prefetch of the destination when a segment is written. In libstdc++ 12, `std::ranges::copy` from constant characters is a loop. | On a replica, that loop and `memmove`: 11.3%; 11.3% | Rejected: both wait for memory |
 
+## Result
+
+All kept changes, with the heap on huge pages, against `d3ac0156`. Both clusters ran at the same time on the busy VM, four times for 20 s, and swapped their data directories in between.
+
+| Primary, per request | Before | After |
+| --- | --- | --- |
+| User µs, by samples | 9.05, 9.07, 9.24, 8.51 | 7.71, 7.51, 7.61, 7.43 |
+| All µs | 17.95, 17.25, 17.52, 17.70 | 17.11, 15.51, 16.44, 16.80 |
+| Disk reads | 0.265, 0.267, 0.242, 0.237 | 0.248, 0.240, 0.248, 0.247 |
+| Cache, MB | 14, 19, 18, 16 | 17, 17, 18, 20 |
+
+**The user time fell by 16%, and the primary's whole cost by 6%.** The two replicas together took 6.2 to 7.0 µs before and 6.0 to 7.1 after, so no gain is shown there. That machine was too busy to compare
+latencies.
+
 ## Cold reads: no gain
 
 **The number of reads is unchanged.** In the earlier replays, each further change of the [value cache's policy](value-cache.md) gained at most 0.3 points of misses, and most of the
