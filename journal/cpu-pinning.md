@@ -63,9 +63,14 @@ may be the rest of its gain. Here a pin lasted for one window only, and the firs
 | Two CPUs per node, 20,000/s: primary; machine, cores; p99, ms | 0.60; 2.04; 4.6 | 0.58; 2.00; 4.3 |
 | Two CPUs per node, 45,000/s, the same | 0.57; 2.56; 6.8 | 0.63; 2.48; 6.9 |
 
-So two CPUs show neither a gain nor a loss. Pinning the replicas too gained nothing clear, so the
-threshold is 40%. The deciding thread wakes 100 times per second while any thread is pinned, and 10
+So two CPUs show neither a gain nor a loss. Pinning the replicas too gained nothing clear. The deciding thread wakes 100 times per second while any thread is pinned, and 10
 times otherwise. No node ran on a machine whose kernel knows of sibling cores or of several memory nodes.
+
+**The threshold is 50%,** and was 40% at first. Nodes of the throttled fleet take up to 0.47 of their two
+cores at rest, so some could be pinned. Three such runs had a write p50 of 13.2, 13.4 and 11.1 ms, against
+10.8, 11.5 and 12.2 before on the same machines, and no less CPU time. The host withheld more in all three
+(0.25 to 0.33 cores against 0.10 to 0.23), so that shows no loss either. But a pinned thread cannot leave a
+virtual CPU that the host delays, so without a gain such a node stays unpinned. That was not measured again.
 
 **A failed measurement.** To separate the interrupt's share, the driver pinned the loop by its thread's
 name, once to that CPU and once to another. The share above 10 ms rose from 15% to 59 and 44%. The read and send threads

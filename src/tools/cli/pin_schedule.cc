@@ -6,8 +6,8 @@
 namespace pinkv {
 namespace {
 
-// A fraction of a core. A less busy thread gains more from running on the CPU of its waker.
-constexpr double kMinLoad = 0.4;
+// A fraction of a core. Pinning a less busy thread has shown no gain.
+constexpr double kMinLoad = 0.5;
 constexpr Duration kLoadWindow = 100ms;
 constexpr Duration kPinDuration = 2s;
 

@@ -49,7 +49,7 @@ TEST_F(PinScheduleTest, BusyThreadIsPinnedAndGetsANewCpuRegularly) {
 }
 
 TEST_F(PinScheduleTest, LightlyLoadedThreadIsNotPinned) {
-  EXPECT_EQ(RunFor(10s, 1ms).pin_count, 0);
+  EXPECT_EQ(RunFor(10s, 4700us).pin_count, 0);
   RunFor(1s, 7ms);
   ASSERT_TRUE(is_pinned);
   RunFor(4s, 1ms);
@@ -76,8 +76,8 @@ TEST_F(PinScheduleTest, OccasionalCompetitorDoesNotMakePinsRare) {
 }
 
 TEST_F(PinScheduleTest, OversubscribedMachineRarelyPinsAndRecovers) {
-  RunFor(60s, 5ms, /*run_delay=*/1ms);
-  EXPECT_LT(RunFor(300s, 5ms, /*run_delay=*/1ms).pinned_fraction, 0.0015);
+  ASSERT_GT(RunFor(60s, 6ms, /*run_delay=*/1ms).pin_count, 0);
+  EXPECT_LT(RunFor(300s, 6ms, /*run_delay=*/1ms).pinned_fraction, 0.0015);
   RunFor(33s, 7ms);
   // A complete pin has reset the retry delay.
   ASSERT_TRUE(is_pinned);
