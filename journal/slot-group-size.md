@@ -157,6 +157,35 @@ ext4 spreads the copies. With 8 groups, creating files fell from 354 and 504 ms 
 **This is a gain only on ext4 without a journal,** and mostly where several nodes share it and take
 checkpoints every fraction of a second, as in the benchmarks. A production node will hardly notice it.
 
+### The idle VM showed no gain in the main figure
+
+Three alternating runs of `bench/moving-shard --shard-size 650MB --members 2500000 --rate 45000`, each
+of three syncs in a row, on an idle 32-core VM. "After" has the first three changes, without the block
+groups. The cache had only 3 to 7 MB, and no run met the gates.
+
+| | Writes/s per core | Cores of the primary | Source | Receiver |
+| --- | --- | --- | --- | --- |
+| Default groups, before | 15,869; 15,920; 15,513 | 0.97; 0.97; 0.99 | 0.33; 0.32; 0.34 | 0.35; 0.35; 0.36 |
+| After | 15,206; 15,145; 15,027 | 0.99; 1.06; 1.06 | 0.36; 0.34; 0.36 | 0.33; 0.31; 0.31 |
+| Groups of 120 MB, before | 15,453; 15,227; 13,958 | 0.91; 0.93; 1.02 | 0.35; 0.35; 0.36 | 0.44; 0.45; 0.48 |
+| After | 14,266; 13,864; 13,189 | 0.95; 1.00; 1.03 | 0.38; 0.40; 0.43 | 0.49; 0.50; 0.53 |
+
+**The figure fell in all six pairs,** by 3 to 9%. The receiver gained 0.02 to 0.05 cores with default
+groups, and lost 0.05 with ten. The write p99 was higher too: 18 to 38 ms against 14 to 25.
+
+- From the second sync on, the source has the parts of an earlier one. It then sends more files, and
+  passes over them in six checkpoints a second. That is the likely cause of the loss with ten groups.
+  A full-size shard takes a checkpoint every few minutes, so the parts stay tolerated (reasoned).
+- The compaction planner found the span of every file in every plan, which took 0.004 cores on each
+  copy. It now does so only for small ones.
+- **The primary's 1 to 9% are not explained.** It takes no part in the sync. In a profile the increase is
+  spread over unrelated functions and the kernel. The new commit ran second in each pair, on a host that
+  was slowing down.
+
+With the block groups, one pair side by side on the busy machine (320 MB in ten groups, one sync each)
+had 0.53 and 0.39 cores for the receiver, 0.29 and 0.32 for the source, and 0.78 and 0.83 for the primary.
+The final state is not measured on an idle machine.
+
 ### Not built
 
 | Option | Result |
