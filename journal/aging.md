@@ -10,7 +10,7 @@ sections in 32 files, and a file of a 68-slot shard has 68.
 
 | State | Grew with | Bound now |
 | --- | --- | --- |
-| Value segments | Checkpoints and imports | 32 small ones, plus one per eight full ones. Up to 32,768 files, the [parts of a file](slot-group-size.md#parts-are-not-merged) count as one. |
+| Value segments | Checkpoints and imports | 32 small ones, plus one per eight full ones |
 | Range files | Imports | 64 per run, plus four per segment of data |
 | Dropped slots in a manifest entry | Every migration, for every older file | The ranges in which the file has sections; above 32 it is rewritten |
 | Descriptors | Files | Half of `RLIMIT_NOFILE`, [or up to three quarters](#descriptors) |

@@ -79,7 +79,7 @@ varied by up to 1.7 times between runs. One loaded cluster with the settings of 
 held 600 to 650 MB of values, which is 1.2 to 1.4 GB of files, at 30,000 requests/s. Its nodes restarted
 with each binary, so a source often had the parts of an earlier sync.
 
-| The receiver's profile, CPU ms; one run each | Before: 4 groups | Before: 1 group | Before: 11 groups | Now: 2 groups | Now: 8 groups |
+| The receiver's profile, CPU ms; one run each | Before: 4 groups | Before: 1 group | Before: 11 groups | After: 2 groups | After: 8 groups |
 | --- | --- | --- | --- | --- | --- |
 | Creating files | 448 | 61 | 506 | 56 | 100 |
 | Syncing files | 176 | 113 | 154 | 104 | 210 |
@@ -87,32 +87,33 @@ with each binary, so a source often had the parts of an earlier sync.
 | Verifying chunks, which shows the machine's speed | 79 | 79 | 51 | 63 | 61 |
 | All | 4,160 | 2,699 | 3,724 | 2,138 | 3,129 |
 
-### Parts are not merged
+The last two columns have all four changes below, including the rejected one.
 
-A part has the sections of its whole file, so merging parts saves only files. A segment that spans an
-eighth of the shard's slots now counts as an eighth of a file of eight times its size. A copy thus
-tolerates the parts of whatever its source tolerated. Garbage still compacts them later, and takes the
-files with the most garbage first, which a merge does not.
+### Rejected: keeping the parts
 
-| Own gain | Before | After |
+A part has the sections of its whole file, so merging parts seemed to save only files. In
+`experiments/keep-slot-group-parts.patch`, a segment that spans an eighth of the shard's slots counts
+as an eighth of a file of eight times its size, up to 32,768 files. In the simulator, a receiver of 8 MB in
+8 groups then wrote 13.0 instead of 18.6 MB.
+
+**The wrong guess was that the merge gains nothing else.** It also sorts the files by slot, so the
+groups of the next sync take whole files. Two clusters side by side, each with 350 MB of values in groups
+of 70 MB at 15,000 requests/s, and four syncs in a row:
+
+| | Merged | Kept |
 | --- | --- | --- |
-| Simulator, 8 MB in 8 groups: the receiver's disk writes; its files | 18.6 MB; 50 | 13.0 MB; 123 |
-| 8 to 11 groups: its disk writes per byte of files | 1.18 to 1.52 | 1.15 to 1.24 |
-| 8 groups, alternating: its CPU seconds, with the larger index ranges below | 5.53; 3.76; 3.79 | 2.97; 3.58; 3.86 |
+| First sync: CPU seconds of the receiver; in the next 2 s | 3.28; 0.73 | 2.54; 0.09 |
+| Later syncs: the receiver | 2.21; 1.87; 1.88 | 3.27; 3.81; 3.56 |
+| The source | 1.86; 1.72; 1.78 | 2.64; 2.77; 2.76 |
+| Their duration, s | 6.6; 4.7; 5.0 | 14.8; 6.9; 7.3 |
+| The receiver's value files | 235 to 284 | 1,087 to 1,208 |
 
-The gain is large when the source has whole files, as in the first pair, and absent when its files
-are narrow already, so that few groups cut them. The main job's parts were mostly too large to merge.
-A full-size shard's parts of 5 MB are all below the limit of 16 MiB, so its receiver rewrote nearly
-everything, on the disk that limits a repair (reasoned).
+It gains a third once, and loses more in every later sync. A full-size shard may differ: its parts are ten
+times as large, and compaction may replace them before its next sync. That is not measured, so parts are merged.
 
-**The cost** is up to 32,768 files instead of about 5,000, until compaction has replaced them. Each
-takes about three reads at a restart. Above that number, parts are merged as before. The source reports the
-largest number of files that span one slot instead of all files, or the parts would enlarge the smallest
-group of the next sync.
-
-**A wrong first version** gave every narrow segment the weight of at least a sixteenth. Daily imports
-of one slot then left 503 files instead of 150, which `AgingTest` showed. A part must now span a sixteenth
-of the slots that have keys.
+The policy had two more faults. Its first version gave every narrow segment a low weight, and daily
+imports of one slot left 503 files instead of 150 in `AgingTest`. Finding the span of every file in every
+plan took 0.004 cores on each copy. The patch has neither.
 
 ### A planned move takes halves
 
@@ -127,12 +128,12 @@ that loses a voter continues in such groups.
 | A cap of 10 GiB and 2 MiB/s of log, or 200 GiB and 25 MiB/s | The same | 4, 16, 64, 107 |
 | A cap of 10 GiB and 25 MiB/s | 4, then 15 | The same |
 
-| The receiver's CPU seconds, alternating, with the parts above | Before | Now |
+| The receiver's CPU seconds, alternating, both changes together | Before | Now |
 | --- | --- | --- |
 | Default settings: 4 groups, now 2 | 3.97; 3.60; 2.91 | 2.81; 2.56; 3.79 |
 | `lease-cap` of 48 MiB: 5 groups, then 3, in the first pair | 2.87; 2.39; 2.80 | 2.24; 2.70; 2.49 |
 
-In the run with 3.79 the receiver wrote 190 MB more, presumably to compact garbage.
+Those runs also kept the parts. In the one with 3.79 the receiver wrote 190 MB more, presumably to compact garbage.
 
 **The cost:** a source that dies for good costs a planned move up to half of the shard instead of an
 eighth. Unless its node is drained, the sync first waits half of that group's time for it, which is up to
@@ -160,8 +161,8 @@ checkpoints every fraction of a second, as in the benchmarks. A production node 
 ### The idle VM showed no gain in the main figure
 
 Three alternating runs of `bench/moving-shard --shard-size 650MB --members 2500000 --rate 45000`, each
-of three syncs in a row, on an idle 32-core VM. "After" has the first three changes, without the block
-groups. The cache had only 3 to 7 MB, and no run met the gates.
+of three syncs in a row, on an idle 32-core VM. "After" has the halves, the index ranges and the kept parts, but not
+the block groups. The cache had only 3 to 7 MB, and no run met the gates.
 
 | | Writes/s per core | Cores of the primary | Source | Receiver |
 | --- | --- | --- | --- | --- |
@@ -173,17 +174,11 @@ groups. The cache had only 3 to 7 MB, and no run met the gates.
 **The figure fell in all six pairs,** by 3 to 9%. The receiver gained 0.02 to 0.05 cores with default
 groups, and lost 0.05 with ten. The write p99 was higher too: 18 to 38 ms against 14 to 25.
 
-- From the second sync on, the source has the parts of an earlier one. It then sends more files, and
-  passes over them in six checkpoints a second. That is the likely cause of the loss with ten groups.
-  A full-size shard takes a checkpoint every few minutes, so the parts stay tolerated (reasoned).
-- The compaction planner found the span of every file in every plan, which took 0.004 cores on each
-  copy. It now does so only for small ones.
+- The kept parts explain the loss with ten groups, and were removed after this measurement.
 - **The primary's 1 to 9% are not explained.** It takes no part in the sync. In a profile the increase is
   spread over unrelated functions and the kernel. The new commit ran second in each pair, on a host that
   was slowing down.
 
-With the block groups, one pair side by side on the busy machine (320 MB in ten groups, one sync each)
-had 0.53 and 0.39 cores for the receiver, 0.29 and 0.32 for the source, and 0.78 and 0.83 for the primary.
 The final state is not measured on an idle machine.
 
 ### Not built
@@ -214,7 +209,7 @@ profile of each:
 
 With their disk operations, the sockets take 1.5 times the probe's time on the source, and twice on the receiver. No function of pinkv has over 4%. **A migration** has
 three such receivers, two of which also send, and its source shard has no idle replica. Its profile is
-equally flat, and only the parts and the block groups apply to it.
+equally flat, and only the block groups apply to it.
 
 - **A lease can be revoked within its first second,** whatever its group's size is. Compaction catches
   up on the garbage that the previous lease deferred, and replaces files of the checkpoint that the

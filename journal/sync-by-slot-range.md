@@ -113,6 +113,6 @@ Groups now [grow while the shard writes little](slot-group-size.md), which about
   the sync paces them or never ends ([bug 140](bug-140-move-under-load.md)). Copying a group's sections into
   a file of their own would bound the pinned bytes by the group's size. That is not built.
 - A gap in the log still costs everything. The log lease is revoked only after the checkpoint leases.
-- The receiver [keeps its parts](slot-group-size.md#parts-are-not-merged), unless the groups are narrower than a sixteenth
-  of the shard. Then it rewrites most of what it gets.
+- The receiver rewrites most of what it gets, because the parts are small. Packing them on arrival would be the
+  same work as that compaction, before the copy is complete instead of beside and after it.
 - A relay sends a returning copy's backlog unpaced. The other replica commits meanwhile.

@@ -11,9 +11,6 @@ namespace pinkv {
 GroupSizeLimits ComputeGroupSizeLimits(const SlotSizeReply& source, uint64_t segment_bytes,
                                        uint64_t fixed_bytes);
 
-// The largest number of `ranges` that contain one slot.
-uint32_t CountMaxOverlap(std::span<const SlotRange> ranges);
-
 // Fails with kNotFound unless `store` is complete.
 Task<Result<SlotSizeReply>> AnswerSlotSizeRequest(Store& store);
 Task<Result<SlotSizeReply>> RequestSlotSizes(PeerNetwork& peers, PeerAddress source,

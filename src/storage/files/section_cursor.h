@@ -5,12 +5,6 @@
 
 namespace pinkv {
 
-// From the first section to the last one. All slots if the list has no data.
-inline SlotRange FindSlotSpan(const SectionList& sections) {
-  if (sections.data_end() == 0) return {SlotId{0}, SlotId{kSlotCount - 1}};
-  return {sections.begin()->slot, sections.FindSectionAt(sections.data_end() - 1)->slot};
-}
-
 class SectionCursor {
  public:
   explicit SectionCursor(const SectionList& sections)

@@ -8,16 +8,11 @@
 
 namespace pinkv {
 
-// A narrower segment counts as a whole file. Imports of single slots would otherwise accumulate.
-inline constexpr double kMinPartSlotShare = 1.0 / 16;
-
 struct CompactionCandidate : SegmentUsage {
   bool is_leased = false;  // Rewriting it frees no disk space until the lease ends.
   uint64_t section_count = 0;
   size_t dropped_range_count = 0;
   bool is_salted = true;
-  // The fraction of the shard's slots that lie between its first and its last section.
-  double slot_share = 1;
 };
 
 struct CompactionPlan {

@@ -218,24 +218,6 @@ TEST(SlotSyncScenario, GroupsOutgrowTheCapWhileTheShardWritesLittle) {
   scenario.HealAndCheckConvergence();
 }
 
-TEST(SlotSyncScenario, ReceiverDoesNotRewriteThePartsOfItsGroups) {
-  ClusterOptions options = MakeOptions();
-  options.node.checkpoint_interval = 1min;
-  options.node.segment_size_bytes = 512 * kKiB;
-  GroupSync scenario("parts", options);
-  scenario.RunFor(2min);
-  scenario.ReplaceReplica();
-  scenario.WaitForProbe("sync.installed");
-  scenario.RunFor(10s);
-  const auto count_files = [&](SimulatedNode& node) {
-    return scenario.GetStore(node).leases().current_checkpoint().files.size();
-  };
-  EXPECT_GT(count_files(scenario.receiver), 4 * count_files(*scenario.remaining));
-  // Index copies, trailers and the log take half as much as the values.
-  EXPECT_LT(scenario.receiver.disk().counters().written_bytes, kDataBytes / 4 * 7);
-  scenario.HealAndCheckConvergence();
-}
-
 TEST(SlotSyncScenario, PlannedMoveTakesFewerGroupsThanARepair) {
   for (const bool is_repair : {false, true}) {
     ClusterOptions options = MakeOptions();

@@ -51,12 +51,5 @@ TEST(GroupSizeTest, RepairLosesAtMostAnEighthOfTheShard) {
             std::vector<uint64_t>(8, 24));
 }
 
-TEST(CountMaxOverlapTest, CountsTheRangesOfTheMostFrequentSlot) {
-  EXPECT_EQ(CountMaxOverlap({}), 0U);
-  const std::vector<SlotRange> ranges = {
-      {{0}, {9}}, {{10}, {kSlotCount - 1}}, {{0}, {10}}, {{11}, {11}}, {{12}, {kSlotCount - 1}}};
-  EXPECT_EQ(CountMaxOverlap(ranges), 2U);
-}
-
 }  // namespace
 }  // namespace pinkv

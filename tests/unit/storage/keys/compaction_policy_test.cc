@@ -76,26 +76,6 @@ TEST(CompactionPolicyTest, ToleratesOneSmallSegmentPerEightFullOnes) {
   EXPECT_EQ(inputs.front(), 2400U);
 }
 
-CompactionCandidate MakePart(uint64_t byte_count, double slot_share) {
-  CompactionCandidate part{{.live_bytes = byte_count, .put_bytes = byte_count, .entry_count = 1}};
-  part.slot_share = slot_share;
-  return part;
-}
-
-TEST(CompactionPolicyTest, CountsThePartsOfASegmentAsThatSegment) {
-  EXPECT_EQ(SelectInputs(std::vector(8 * 2400, MakePart(kSegmentBytes / 8, 0.125))), Indexes{});
-  // Of 32 and of 40 small segments.
-  EXPECT_EQ(SelectInputs(std::vector(4 * 32, MakePart(25, 0.25))), Indexes{});
-  EXPECT_NE(SelectInputs(std::vector(4 * 40, MakePart(25, 0.25))), Indexes{});
-}
-
-TEST(CompactionPolicyTest, MergesPartsThatAreTinyOrNarrowOrTooMany) {
-  EXPECT_NE(SelectInputs(std::vector(40, MakePart(10, 0.1))), Indexes{});
-  EXPECT_NE(SelectInputs(std::vector(40, MakePart(100, 0.05))), Indexes{});
-  EXPECT_EQ(SelectInputs(std::vector(32 * 1024, MakePart(100, 0.1))), Indexes{});
-  EXPECT_NE(SelectInputs(std::vector(32 * 1024 + 1, MakePart(100, 0.1))), Indexes{});
-}
-
 TEST(CompactionPolicyTest, DoesNotMergeSegmentsThatAreFullOfTinyRecords) {
   CompactionCandidate segment{kSmallUsage};
   segment.entry_count = kMaxSegmentEntries;
