@@ -17,6 +17,7 @@ after each change. So a patch stays as it was measured, and this table names a c
 | `compressed-log-stream` | `8e6c1ec` | [compression.md](compression.md) |
 | `delta-carts` | `29e7a7d`, with `--unidiff-zero` | [throughput-profile.md](throughput-profile.md) |
 | `input-ring` | `d8e854b` | [input-tick.md](input-tick.md) |
+| `keep-slot-group-parts` | `9fa8b4fa` | [slot-group-size.md](slot-group-size.md) |
 | `paced-batches` | `29e7a7d` | [commit-pacing.md](commit-pacing.md) |
 | `pipelined-apply` | `29e7a7d` | [key-side-cpu.md](key-side-cpu.md) |
 | `prompt-replaced-voter` | `29e7a7d` | [file-shipping.md](file-shipping.md) |
