@@ -179,7 +179,19 @@ groups, and lost 0.05 with ten. The write p99 was higher too: 18 to 38 ms agains
   spread over unrelated functions and the kernel. The new commit ran second in each pair, on a host that
   was slowing down.
 
-The final state is not measured on an idle machine.
+### The final state
+
+It is not measured on an idle machine. Two clusters ran side by side on the busy one, each with 350 MB of
+values at 15,000 requests/s, through seven syncs in a row. The first took 15 s on both, the others 4 to 6.
+
+| CPU seconds | Receiver, before | After | Source, before | After |
+| --- | --- | --- | --- | --- |
+| Default groups | 1.39; 2.00; 2.07; 1.64 | 1.31; 1.68; 1.77; 1.47 | 2.10; 1.49; 1.64; 1.26 | 1.87; 1.55; 1.68; 1.28 |
+| Groups of 70 MB | 3.44; 2.09; 1.95 | 3.09; 1.57; 1.54 | 1.88; 1.53; 1.72 | 1.68; 1.31; 1.52 |
+
+The receiver takes 6 to 25% less in every pair, which is about 4% of all four copies. With groups of a fixed
+size, that is the gain of the block groups and the index ranges. The primary took 3.05 s before and 3.15 s after,
+on average.
 
 ### Not built
 
