@@ -9,6 +9,7 @@ today's.
 - [One log per copy against a shared commit journal](commit-journal.md)
 - [Detecting an IOPS cap](commit-pacing.md)
 - [Lazy coroutines, cancelled by destruction](concurrency-model.md)
+- [Pinning a busy loop thread to its CPU](cpu-pinning.md)
 - [The flat request path](flat-request-path.md)
 - [Fixed against adaptive group commit](group-commit.md)
 - [Serving requests in ticks and stages](input-tick.md)
@@ -18,14 +19,17 @@ today's.
 - [Paused input](paused-input.md)
 - [Cold reads from other copies](peer-reads.md)
 - [The request executor](request-executor.md)
+- [Prefetching twice, and the primary's user time](second-prefetch.md)
 - [Sending on other cores](send-threads.md)
 - [Receiving and sending on io_uring](socket-path.md)
 - [Smaller batches at the same number of packets](staggered-input.md)
+- [The length of the tick, and the order of its replies](tick-length.md)
 - [Fewer wakeups and sends per request](wakeup-interval.md)
 
 ## Storage
 
 - [What grows with a shard's age](aging.md)
+- [Filling a cold cache with bandwidth](cache-filling.md)
 - [When to take a checkpoint, and what a full disk does](checkpoint-triggers.md)
 - [Buffers for disk and socket I/O](disk-buffers.md)
 - [Keeping room for checkpoints on a shared disk](disk-reserve.md)
@@ -34,9 +38,11 @@ today's.
 - [Deleting files without stalling the disk](file-deletion.md)
 - [Format level 5 of the log and the key index](format-level-5.md)
 - [The hash index and the value cache](hash-index.md)
+- [The heap on huge pages](heap-on-huge-pages.md)
 - [The loader sorts instead of inserting](index-loading.md)
 - [Inline collections: threshold and encoding](inline-collections.md)
 - [Flushes and compactions leave the event loop](key-side-cpu.md)
+- [The tail of a moving shard's log write](log-write-tail.md)
 - [Sorting a memtable only when it is needed](memtable-sorting.md)
 - [An overlay for uncommitted writes, and one cut address](overlay-and-single-cut.md)
 - [Cache misses of ZINCRBY and ZREVRANK](range-cache-misses.md)
@@ -55,6 +61,7 @@ today's.
 ## Replication, elections and time
 
 - [Holding the batch for the clock round](batch-gate.md)
+- [Overlapping the clock round with the replica's log write](speculative-batches.md)
 - [Wrong clocks](clock-jumps.md)
 - [Reads are confirmed by a round trip, never by a clock](confirmed-reads.md)
 - [One prompt replica, and a delayed feed for the others](delayed-feed.md)
@@ -223,6 +230,7 @@ today's.
 
 ## Measurements and history
 
+- [The fleet's speed](fleet-speed.md)
 - [Baseline](baseline.md)
 - [How the benchmark checks answers](benchmark-checking-model.md)
 - [How the benchmark measures latency](benchmark-latency.md)
@@ -784,7 +792,7 @@ today's.
 - [553: `recover-shard` through a seed of 0.5 gave two primaries](bug-553-recovery-through-a-seed-of-0.5.md)
 - [554: subscribers of ordinary patterns were disconnected](bug-554-simple-patterns-are-disconnected.md)
 - [555: a promotion hangs after slots have moved away and back](bug-555-promotion-hangs-after-returned-slots.md)
-- [556: after one long refused pipeline, the later short ones reorder (open)](bug-556-long-pipeline-unprotects-later-ones.md)
+- [556: after one long refused pipeline, the later short ones reorder](bug-556-long-pipeline-unprotects-later-ones.md)
 - [557: the sync of a growing collection was revoked in a loop](bug-557-growth-is-charged-as-garbage.md)
 - [558: replica reads exhausted redis-py's redirects in a rolling restart](bug-558-replica-reads-exhaust-redirects.md)
 - [559: after `accept-loss` in the source, a promotion dropped that slot's writes](bug-559-promotion-skips-an-accepted-loss.md)

@@ -27,7 +27,7 @@ it to the link's rate, and would raise that rate without a byte on the link (rea
 `SyncPlannerTest.VerificationOfStagedFilesDoesNotCountAgainstTheSource`, and two cases of `RelayTest` with
 a damaged staged file. Each of the first two fails with its change disabled.
 
-`tests/known_bugs/cases/target_failover_rereads_migration.py`, on a busy machine, where the first 87% take
+The reproduction on real processes (not kept, because it depends on timing), on a busy machine, where the first 87% take
 10 to 12 s:
 
 | Version | The rest, s |

@@ -27,4 +27,4 @@ about 1 ms to 1 to 5 ms.
 **Tests.** `TransferRateScenario.RepairKeepsItsRateThroughUnrelatedLatencyBursts` had 8 MB/s before,
 and has 43 to 48 over 16 seeds. `LinkControllerTest.UnrelatedLatencyBurstsDoNotRatchetRateDown` has
 other patterns, and `RepairYieldsToASaturatedLinkDespiteBursts` the opposite case.
-`tests/known_bugs/cases/latency_bursts_slow_repair.py` ran at 49 and 59 MB/s on a busy machine.
+The reproduction on real processes, which is not kept because it depends on timing, ran at 49 and 59 MB/s on a busy machine.
