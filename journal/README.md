@@ -799,3 +799,4 @@ today's.
 - [560: small new members hide leased garbage from the cap](bug-560-small-members-hide-leased-garbage.md)
 - [561: while a store refuses DELETE, each retention pass slows the catalog](bug-561-refused-deletes-slow-the-catalog.md)
 - [562: `status` reported an etcd with a slow disk as unreachable](bug-562-status-waits-for-its-own-probe.md)
+- [563: a voter that crashed just after its sync was discarded as damaged](bug-563-synced-voter-is-discarded.md)

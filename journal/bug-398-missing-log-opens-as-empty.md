@@ -30,8 +30,8 @@ checkpoint lists it as a voter is corrupt too. The first version stopped there, 
 were promoted after their last checkpoints still elected one of them. So etcd's voters count too, in the
 checkpoint's epoch. A checkpoint of an earlier epoch [stops the election](bug-403-rollback-of-all-volumes.md).
 
-That check has a false positive (reasoned): a voter that restarts before it has stored any batch since
-its sync, not even that of its promotion. It is closed and synced again. The check needs the logged
+That check had a [false positive](bug-563-synced-voter-is-discarded.md), so it now applies only to a
+directory without any marker. It needs the logged
 membership of format level 5, so it misses a crashed node whose upgrade from 0.4 had not ended.
 
 **Tests.** `MissingDataScenario.CopiesWithoutTheirLogsServeNothing`,

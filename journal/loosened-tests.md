@@ -229,3 +229,6 @@ An independent tester (model) has since read some of those. `DeferredMergeTest`,
 `ExpiresOnlyWhatTheSourceHas` is looser by its added second, and is not restored: it should wait until every shard has caught up.
 
 `LocalClusterTest` repeats `status` for up to 30 s while it reports that etcd does not answer, and runs alone ([bug 562](bug-562-status-waits-for-its-own-probe.md)). Any other degradation still fails it at once.
+
+`FollowingScenario.EachTransactionCommitsOnceThroughFaultsAndMigrations` now has the simulator's operator, who declares a wiped disk lost after 20 s. New random draws wiped a primary's disk just after a
+replica's power loss, where the shard [must wait](bug-397-empty-mount-point-counts-as-lost-disk.md) for that declaration. Its checks are unchanged, and it passes with 40 further seeds.

@@ -28,6 +28,7 @@
 #include "node/supervision/primary_takeover.h"
 #include "node/supervision/scrubber.h"
 #include "server/connection/client_server.h"
+#include "storage/log/log_marker.h"
 #include "streaming/archiver/archiver.h"
 #include "tools/salvage/closed_member_finder.h"
 #include "tools/salvage/closed_record_finder.h"
@@ -105,9 +106,7 @@ Status CheckStoppedLogExists(const NodeState& node, const Store& store,
 // A crash of version 0.5 leaves no stop record either. But a copy becomes a voter after its sync or
 // salvage, by a record in its own log. etcd has a promotion that follows the last checkpoint.
 Status CheckVoterHasLog(const ClusterView& view, const Store& store, const CopyOptions& options) {
-  if (store.state() != StoreState::kComplete || !store.log().ListRecoverySegments({}).empty()) {
-    return {};
-  }
+  if (store.state() != StoreState::kComplete) return {};
   ASSIGN_OR_RETURN(const auto membership, FindLoggedMembership(store));
   if (!membership) return {};
   const ShardRecord& record = GetShardRecord(view, options.identity.shard);
@@ -120,6 +119,16 @@ Status CheckVoterHasLog(const ClusterView& view, const Store& store, const CopyO
   }
   return MakeError(ErrorCode::kCorruption, "the files *.log of {} are missing; it has been a voter",
                    options.store.directory);
+}
+
+// A copy can be promoted before it has stored a batch, so a marker overrides CheckVoterHasLog.
+Task<Status> CheckUnmarkedLog(NodeLoop& loop, Store& store, const CopyOptions& options) {
+  if (!store.log().ListRecoverySegments({}).empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool has_marker, co_await HasAnyLogMarker(store.context().files));
+  if (has_marker) co_return {};
+  CO_RETURN_IF_ERROR(CheckVoterHasLog(*loop.cluster.view(), store, options));
+  co_await MarkLogAsUnstarted(store.context().files);
+  co_return {};
 }
 
 // Only the first opening has it, because a later one may have promised more.
@@ -156,7 +165,7 @@ Task<Result<CopyExit>> OpenAndServeCopy(NodeLoop& loop, const CopyOptions& optio
   // Store::Open creates an empty store if the directory has vanished since the supervisor's check.
   CO_RETURN_IF_ERROR(co_await DataDirectory::CheckIdentityExists(runtime, options.store.directory));
   CO_RETURN_IF_ERROR(CheckStoppedLogExists(node, *store, options));
-  CO_RETURN_IF_ERROR(CheckVoterHasLog(*loop.cluster.view(), *store, options));
+  CO_RETURN_IF_ERROR(co_await CheckUnmarkedLog(loop, *store, options));
   store->context().files.set_writes_salted_files(true);
   if (loop.is_stopping) co_return MakeError(ErrorCode::kAborted, "the node is stopping");
   CO_ASSIGN_OR_RETURN(const auto client_listener, loop.ListenOnPort(identity.client_port));

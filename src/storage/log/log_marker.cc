@@ -1,5 +1,6 @@
 #include "storage/log/log_marker.h"
 
+#include <algorithm>
 #include <string>
 
 namespace pinkv {
@@ -7,6 +8,11 @@ namespace {
 
 // No pattern that selects log files may match it.
 constexpr std::string_view kMarkerPrefix = "started-";
+constexpr std::string_view kUnstartedMarkerName = "unstarted";
+
+bool IsAnyMarker(const DirectoryEntry& entry) {
+  return IsLogMarker(entry.name) || entry.name == kUnstartedMarkerName;
+}
 
 std::string MakeMarkerPath(const FileRegistry& files, uint64_t log_id) {
   return fmt::format("{}/{}{:016x}", files.directory(), kMarkerPrefix, log_id);
@@ -22,7 +28,7 @@ Task<Status> ReplaceMarkers(FileRegistry& files, uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await file_system.ListDirectory(files.directory()));
   for (const DirectoryEntry& entry : entries) {
     const std::string other_path = fmt::format("{}/{}", files.directory(), entry.name);
-    if (IsLogMarker(entry.name) && other_path != path) {
+    if (IsAnyMarker(entry) && other_path != path) {
       CO_RETURN_IF_ERROR(co_await file_system.Remove(other_path));
     }
   }
@@ -53,6 +59,18 @@ Task<Status> CheckLogIsUnstarted(FileRegistry& files, uint64_t log_id) {
   }
   if (marker.error().code == ErrorCode::kNotFound) co_return {};
   co_return std::unexpected(marker.error());
+}
+
+// Without the file, as on a full disk, the copy is only checked like one of version 0.5.
+Task<> MarkLogAsUnstarted(FileRegistry& files) {
+  (void)co_await files.runtime().file_system().OpenFile(
+      fmt::format("{}/{}", files.directory(), kUnstartedMarkerName), OpenMode::kCreateNew);
+}
+
+Task<Result<bool>> HasAnyLogMarker(FileRegistry& files) {
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await files.runtime().file_system().ListDirectory(files.directory()));
+  co_return std::ranges::any_of(entries, IsAnyMarker);
 }
 
 }  // namespace pinkv

@@ -18,4 +18,11 @@ Task<> MarkLogAsStarted(StorageContext& context, uint64_t log_id);
 // For a log without a segment: fails with kCorruption if it has had one.
 Task<Status> CheckLogIsUnstarted(FileRegistry& files, uint64_t log_id);
 
+// Gives a log without a segment a marker too, until MarkLogAsStarted. The next checkpoint makes it
+// durable.
+Task<> MarkLogAsUnstarted(FileRegistry& files);
+
+// False for a directory that only version 0.5 has written.
+Task<Result<bool>> HasAnyLogMarker(FileRegistry& files);
+
 }  // namespace pinkv

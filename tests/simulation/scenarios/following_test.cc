@@ -3,6 +3,7 @@
 
 #include "node/admin/admin_client.h"
 #include "simulation/scenarios/clock_scenario.h"
+#include "simulation/workload/simulated_operator.h"
 #include "tools/backup/cluster_flush.h"
 #include "tools/import/shard_writer.h"
 #include "tools/ingest/following.h"
@@ -396,9 +397,13 @@ TEST(FollowingScenario, EachTransactionCommitsOnceThroughFaultsAndMigrations) {
       if (step % 4 == 3) importer.Restart();
     }
     scenario.faults().HealPermanently();
+    // A shard that loses a disk beside a restarted copy waits for this declaration.
+    TaskScope operator_scope(scenario.client_machine());
+    operator_scope.Spawn(DeclareMissingDisksLost(scenario));
     const uint64_t count = importer.Stop();
     scenario.RunFor(1s);  // The cluster is still healthy when a shutdown has just begun.
     scenario.WaitUntilSettled();
+    operator_scope.CancelAll();
     ASSERT_GT(count, 1000);
     for (uint64_t group = 0; group < CountingImporter::kGroupCount; ++group) {
       Words expected;

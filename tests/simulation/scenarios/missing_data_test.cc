@@ -325,6 +325,25 @@ TEST(MissingDataScenario, EtcdRevealsADeletedLogOfARecentlyPromotedVoter) {
   scenario.ExpectOutage();
 }
 
+// The snapshot has the state of a crash between the sync and the first stored batch.
+TEST(MissingDataScenario, VoterThatHasStoredNoBatchIsNotDamaged) {
+  MissingDataScenario scenario("crash after the sync of an idle shard");
+  SimulatedNode& node = *scenario.replicas[0];
+  scenario.InjectFault(FaultKind::kEmptyDisk, node, 0s);
+  std::optional<DiskSnapshot> snapshot;
+  scenario.RunUntilProbe("sync.installed",
+                         [&](SimulatedNode&) { snapshot = node.disk().TakeSnapshot(); });
+  scenario.RunFor(3s);
+  scenario.WaitUntilSettled();
+  node.LosePower();
+  node.disk().RestoreSnapshot(*snapshot);
+  ASSERT_THAT(ListPaths(node, "/started-"), testing::IsEmpty());
+  node.Start();
+  EXPECT_THAT(scenario.ReadKeyOnceSettled(), HasSubstr("old"));
+  EXPECT_EQ(scenario.GetProbeCount("node.copy_damaged"), 0);
+  EXPECT_EQ(scenario.GetProbeCount("sync.installed"), 1);
+}
+
 TEST(MissingDataScenario, RollbackOverAMigrationThatOnlyItsTargetHasPublishedStopsTheSource) {
   MissingDataScenario scenario("rollback between two publications", /*shard_count=*/2);
   const auto snapshots = scenario.TakeSnapshots();
