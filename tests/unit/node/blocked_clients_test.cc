@@ -322,13 +322,29 @@ TEST_F(BlockedClientsTest, MigrationRedirectsOnlyTheWaitersOfItsSlots) {
 }
 
 TEST_F(BlockedClientsTest, ReplicaWithABacklogServesNoChannelOfADepartedSlot) {
-  TestClient subscriber = Connect(GetReplica());
-  ASSERT_EQ(subscriber.Call("SSUBSCRIBE b"), "[ssubscribe b 1]");
-  Store& store = *GetNewestSession(GetReplica()).port.FindStore();
-  store.DeferApply();
+  std::map<std::string, std::pair<TestClient, Store*>> replicas;  // By node.
+  for (const Member& member : GetShard(0).members) {
+    const Endpoint endpoint = member.GetClientEndpoint();
+    if (endpoint == primary_) continue;
+    TestClient client = Connect(endpoint);
+    ASSERT_EQ(client.Call("SSUBSCRIBE b"), "[ssubscribe b 1]");
+    Store* store = GetNewestSession(endpoint).port.FindStore();
+    store->DeferApply();
+    replicas.try_emplace(member.node, std::move(client), store);
+  }
   Connect({"n1", 7000}).Call("PINKV MIGRATE 3300 1");
   simulation_.RunFor(5s);
   ASSERT_THAT(writer_->Call("GET b"), StartsWith("MOVED"));
+  // Either replica may export the files, which ends its deferral.
+  ClusterView view;
+  view.ApplyChanges(etcd_.List(std::string(kKeyPrefix<OperationRecord>)).entries);
+  for (const auto& [id, operation] : view.operations) {
+    if (operation.record.type == OperationType::kMigration)
+      replicas.erase(operation.record.source_node);
+  }
+  ASSERT_EQ(replicas.size(), 1);
+  TestClient& subscriber = replicas.begin()->second.first;
+  const Store& store = *replicas.begin()->second.second;
   ASSERT_EQ(store.GetSlotAccess(ComputeSlot("b")), SlotAccess::kOwned);
   EXPECT_EQ(subscriber.Receive(), "[sunsubscribe b 0]");
   EXPECT_THAT(subscriber.CallPipeline({"SSUBSCRIBE b", "SPUBLISH b text"}),
