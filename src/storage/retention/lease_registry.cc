@@ -29,6 +29,34 @@ constexpr uint64_t kHeadroomCheckpointCount = 2;
 
 uint64_t GetDiskBytes(const SectionFileRef& file) { return file->data_file()->file().size(); }
 
+// The data that only leases keep once `next`, if set, has replaced `current`.
+template <typename IndexedCheckpoint>
+ObsoleteData ProjectObsoleteData(const std::map<FileId, SectionFileRef>& held_files,
+                                 const IndexedCheckpoint& current,
+                                 const std::optional<IndexedCheckpoint>& next,
+                                 uint64_t log_churn_bytes) {
+  ObsoleteData obsolete{.cut = current.checkpoint.cut_address};
+  if (next) obsolete.cut = std::max(obsolete.cut, next->checkpoint.cut_address);
+  const auto is_replaced = [&](FileId id) { return next && !next->files.contains(id); };
+  uint64_t total_deferred_bytes = 0;
+  for (const auto& [id, file] : held_files) {
+    if (!current.files.contains(id) || is_replaced(id)) {
+      obsolete.file_bytes.emplace(id, GetDiskBytes(file));
+    } else if (const uint64_t deferred_bytes = file->data_file()->deferred_bytes()) {
+      obsolete.file_bytes.emplace(id, deferred_bytes);
+      total_deferred_bytes += deferred_bytes;
+    }
+  }
+  obsolete.headroom_bytes =
+      std::min(total_deferred_bytes, kHeadroomCheckpointCount * log_churn_bytes);
+  for (const FileSetEntry& entry : current.checkpoint.files) {
+    const DataFile& file = *entry.file->data_file();
+    if (file.residual_bytes() > 0 && !is_replaced(file.id()))
+      obsolete.residual_bytes += file.residual_bytes();
+  }
+  return obsolete;
+}
+
 // Revokes the pinning lease of lowest priority. Returns false if none pins anything.
 bool RevokeLowestLease(LeaseSet& leases, const ObsoleteData& obsolete) {
   std::vector<LeaseClaim> claims = leases.BuildClaims(obsolete);
@@ -210,31 +238,15 @@ void LeaseRegistry::HoldLeasedData(const Checkpoint& leased) {
   held_address_ = std::min(held_address_, leases_.GetLowestAddress());
 }
 
+// Until the cap has admitted a publication, the current checkpoint needs the data that it replaces.
 ObsoleteData LeaseRegistry::FindObsoleteData() const {
-  ObsoleteData obsolete{.cut = current_.checkpoint.cut_address};
-  if (next_) obsolete.cut = std::max(obsolete.cut, next_->checkpoint.cut_address);
-  const auto is_replaced = [&](FileId id) { return next_ && !next_->files.contains(id); };
-  uint64_t total_deferred_bytes = 0;
-  for (const auto& [id, file] : held_files_) {
-    if (!current_.files.contains(id) || is_replaced(id)) {
-      obsolete.file_bytes.emplace(id, GetDiskBytes(file));
-    } else if (const uint64_t deferred_bytes = file->data_file()->deferred_bytes()) {
-      obsolete.file_bytes.emplace(id, deferred_bytes);
-      total_deferred_bytes += deferred_bytes;
-    }
-  }
-  obsolete.headroom_bytes =
-      std::min(total_deferred_bytes, kHeadroomCheckpointCount * log_churn_bytes_);
-  for (const FileSetEntry& entry : current_.checkpoint.files) {
-    const DataFile& file = *entry.file->data_file();
-    if (file.residual_bytes() > 0 && !is_replaced(file.id()))
-      obsolete.residual_bytes += file.residual_bytes();
-  }
-  return obsolete;
+  if (is_charge_prospective_)
+    return ProjectObsoleteData(held_files_, current_, {}, log_churn_bytes_);
+  return ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_);
 }
 
 LeaseUsage LeaseRegistry::ComputeUsage() const {
-  const ObsoleteData obsolete = FindObsoleteData();
+  const ObsoleteData obsolete = ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_);
   LeaseUsage usage{.disk_bytes = uncollected_bytes_ + obsolete.residual_bytes +
                                  leases_.CountLogBytes(held_address_, obsolete.cut),
                    .residual_bytes = obsolete.residual_bytes,
@@ -279,7 +291,9 @@ Task<Status> LeaseRegistry::ChargePublication() {
     if (files_.is_stopped()) {
       co_return MakeError(ErrorCode::kUnavailable, "{} has stopped", files_.directory());
     }
-    if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, FindObsoleteData());
+    if (runtime_.Now() >= deadline)
+      RevokeLowestLease(leases_,
+                        ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_));
     budget_.RequestSpace();
     (void)co_await WaitForMaintenance();
     co_await runtime_.Sleep(kChargeRetryDelay);
@@ -310,13 +324,16 @@ Task<Status> LeaseRegistry::WaitForMaintenance() {
 }
 
 Task<> LeaseRegistry::RunMaintenance() {
+  const auto project_data = [this] {
+    return ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_);
+  };
   while (maintenance_status_) {
     if (!is_maintenance_requested_) {
       co_await maintenance_requested_.WaitFor(
           budget_.GetLimitBytes() == 0 ? kFullDiskMaintenanceInterval : kMaintenanceInterval);
     }
     ++started_pass_count_;
-    leases_.ExpireIdleLeases(FindObsoleteData());
+    leases_.ExpireIdleLeases(project_data());
     co_await ResizeSpareSegments();
     RevokeVictims();
     // A log lease that has appeared or moved back must not reach the table without a charge.
@@ -324,7 +341,7 @@ Task<> LeaseRegistry::RunMaintenance() {
     while (!is_charge_prospective_ && !account_.CanChargeClaims()) {
       budget_.RequestSpace();
       co_await runtime_.Sleep(kChargeRetryDelay);
-      if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, FindObsoleteData());
+      if (runtime_.Now() >= deadline) RevokeLowestLease(leases_, project_data());
       co_await ResizeSpareSegments();
       RevokeVictims();
     }
@@ -343,7 +360,8 @@ void LeaseRegistry::RevokeVictims() {
     TryCharge();
     const std::optional<LeaseKey> victim = account_.FindVictim();
     if (!victim) return;
-    leases_.RevokeForCap(*victim, FindObsoleteData());
+    leases_.RevokeForCap(*victim,
+                         ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_));
   }
 }
 
@@ -356,7 +374,9 @@ Task<> LeaseRegistry::ResizeSpareSegments() {
 bool LeaseRegistry::IsTableOutdated() const {
   if (leases_.is_dirty() || is_table_removed_) return true;
   // An address that has advanced is written only when that frees a segment.
-  const LogAddress needed_address = std::min(leases_.GetLowestAddress(), FindObsoleteData().cut);
+  const LogAddress needed_address =
+      std::min(leases_.GetLowestAddress(),
+               ProjectObsoleteData(held_files_, current_, next_, log_churn_bytes_).cut);
   return leases_.CountLogBytes(held_address_, needed_address) > 0;
 }
 

@@ -33,6 +33,28 @@ TEST_F(LeaseCapTest, YoungestLeaseIsOffTheDiskBeforeAnotherCopyPublishes) {
   EXPECT_EQ(budget_.GetPinnedBytes(), kCapBytes);
 }
 
+TEST_F(LeaseCapTest, StatusOmitsAPublicationUntilTheCapAdmitsIt) {
+  const CheckpointLease older = Unwrap(Acquire(MakeRequest(1, /*pins_log=*/true), 0));
+  const CheckpointLease younger = Unwrap(Acquire(MakeRequest(2), 1));
+  SectionFileRef file_being_read = younger.checkpoint().files[0].file;
+  ReplaceFiles(4, 1);
+  const auto get_pinned_bytes = [&] { return leases().GetStatus().at(0).pinned_bytes; };
+
+  const auto write_manifest = [&]() -> Task<Status> {
+    EXPECT_EQ(get_pinned_bytes(), kCapBytes);  // Five files and a log segment.
+    co_return {};
+  };
+  SpawnedTask publication(machine_,
+                          leases().Publish(RunTask(copy().BuildCheckpoint(5, 5)), write_manifest));
+  simulation_.RunFor(100ms);
+  ASSERT_FALSE(publication.is_finished());
+  EXPECT_EQ(get_pinned_bytes(), 0);
+
+  file_being_read.reset();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return publication.is_finished(); }, 20ms));
+  EXPECT_EQ(get_pinned_bytes(), kCapBytes);
+}
+
 TEST_F(LeaseCapTest, LowerCapRevokesOnlyWhatDoesNotFitAndHigherCapAdmitsMore) {
   const CheckpointLease older = Unwrap(Acquire(MakeRequest(1), 0));
   const CheckpointLease younger = Unwrap(Acquire(MakeRequest(2), 1));
