@@ -20,7 +20,7 @@ command's memory. A size in the checkpoint would be exact for strings, but the r
 cannot read a backup directory that 0.6 has written.
 
 **Regrowth.** At first a backup stayed only until the data had regrown to half of it, as an earlier test requires for the time after a restore. New keys then displaced the
-only backup with the deleted ones. Each backup now also has its 64 lowest key digests, which are a uniform sample, and stays until the current one has most of those that
+only backup with the deleted ones. Each backup now also has its lowest key digests, which are a uniform sample, and stays until the current one has [enough](bug-567-sampling-error-prunes-backup.md) of those that
 it can compare. No flag is stored for that: a generation precedes a shrink if a later one has under half of its data, or if it has outlived its successor. Comparing
 the keys of all generations was rejected (reasoned), because a store of sessions would keep an old backup without any deletion.
 

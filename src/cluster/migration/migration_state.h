@@ -38,9 +38,6 @@ struct MigrationState {
   std::vector<Handoff> handoffs;
   std::optional<LoggedChanges> changes{};       // Absent in the manifests of releases before 0.4.
   std::optional<uint64_t> ownership_version{};  // Requires format level 5.
-  // Of the last activation, and of earlier ones whose sources had not published their handoffs by
-  // then. Requires format level 6.
-  std::optional<std::vector<HandoffPosition>> handoff_positions{};
 
   void EncodeTo(std::string& output) const;
 

@@ -97,14 +97,24 @@ bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff) {
 }
 
 std::vector<HandoffPosition> ListUnpublishedHandoffs(const ClusterView& view,
-                                                     const MigrationState& state) {
-  std::vector positions = state.handoff_positions.value_or(std::vector<HandoffPosition>());
+                                                     const StoreView& store) {
+  const std::string* encoded = store.properties().Find(ShardPropertyKind::kHandoffPositions);
+  if (encoded == nullptr) return {};
+  std::vector positions =
+      Decode<std::vector<HandoffPosition>>(*encoded).value_or(std::vector<HandoffPosition>());
   std::erase_if(positions, [&](const HandoffPosition& position) {
     const auto route = view.routes.find(position.source);
     return route == view.routes.end() || route->second.record.address >= position.address ||
            GetShardRecord(view, position.source).recovery_epoch >= position.epoch;
   });
   return positions;
+}
+
+PropertyUpdate AddHandoffPosition(const ClusterView& view, const StoreView& store,
+                                  HandoffPosition position) {
+  std::vector<HandoffPosition> positions = ListUnpublishedHandoffs(view, store);
+  positions.push_back(position);
+  return {{.kind = ShardPropertyKind::kHandoffPositions}, Encode(positions)};
 }
 
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,

@@ -17,9 +17,12 @@ bool AreAllRoutesPublished(const ClusterView& view);
 // of the handoff's generation or a later one therefore proves that the target has activated it.
 bool IsHandoffConfirmed(const ClusterView& view, const Handoff& handoff);
 
-// The handoff positions in `state` that the routes of their sources have not reached.
+// The positions of the handoffs to `store` that the routes of their sources have not reached. They
+// are no part of the MigrationState, which a standby of version 0.5 must be able to decode.
 std::vector<HandoffPosition> ListUnpublishedHandoffs(const ClusterView& view,
-                                                     const MigrationState& state);
+                                                     const StoreView& store);
+PropertyUpdate AddHandoffPosition(const ClusterView& view, const StoreView& store,
+                                  HandoffPosition position);
 
 // The parts of the published claims of `shard` that route slots to it, but that `claims` lacks.
 std::vector<SlotClaim> FindOrphanedClaims(const ClusterView& view, ShardId shard,

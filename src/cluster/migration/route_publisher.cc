@@ -31,7 +31,7 @@ Task<> RoutePublisher::PublishRoutes() {
       RoutingRecord next{.id = context_.shard,
                          .claims = state->GetClaims(store.owned_slots()),
                          .address = store.applied().address};
-      next.handoff_positions = ListUnpublishedHandoffs(*view, *state);
+      next.handoff_positions = ListUnpublishedHandoffs(*view, store);
       next.saved_claims = FindOrphanedSavedClaims(*view, context_.shard, next.claims);
       // After `pinkv recover-etcd`, other shards may wait to learn that this one has no slots.
       const bool is_awaited =

@@ -270,12 +270,12 @@ Task<Status> SlotImporter::Activate(HandoffOutcome decision) {
       log_.pending().state.incoming.value().slots,
       {decision.logged_time, decision.expiry_state.value_or(ExpiryState{})}));
   CO_RETURN_IF_ERROR(log_.Append([&](Ownership& ownership) {
+    ShardChange change = ownership.ActivateImport(*decision.generation);
     if (decision.position) {
-      auto& positions = ownership.state.handoff_positions;
-      positions = ListUnpublishedHandoffs(*context_.cluster.view(), ownership.state);
-      positions->push_back(*decision.position);
+      change.property_updates = {
+          AddHandoffPosition(*context_.cluster.view(), context_.store, *decision.position)};
     }
-    return ownership.ActivateImport(*decision.generation);
+    return change;
   }));
   context_.runtime.ReachProbe("migration.activating");
   co_return co_await log_.WaitForLastAppend();

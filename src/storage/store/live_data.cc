@@ -10,11 +10,22 @@ namespace {
 constexpr uint64_t kMaxSampledKeyCount = 1 << 20;
 constexpr size_t kKeysPerStep = 1024;
 
-// The keys with the lowest digests are a uniform sample, and the same one on every copy.
-Task<Result<LiveDataSize>> SampleSlot(StoreCore& core, SlotId slot, uint64_t sample_count) {
+// A full sample says nothing about the digests above its last one.
+uint64_t GetMaxCoveredDigest(const LiveDataSize& size) {
+  return size.key_sample.size() < LiveDataSize::kKeySampleSize ? UINT64_MAX
+                                                               : size.key_sample.back();
+}
+
+// The keys with the lowest digests are a uniform sample, and the same one on every copy. It visits
+// more than `sample_count` keys if the key sample needs that to cover `max_digest`.
+Task<Result<LiveDataSize>> SampleSlot(StoreCore& core, SlotId slot, uint64_t sample_count,
+                                      uint64_t max_digest) {
   LiveDataSize sample;
   uint64_t visited_count = 0;
-  for (std::optional<uint32_t> cursor = 0; cursor && visited_count < sample_count;) {
+  for (std::optional<uint32_t> cursor = 0; cursor;) {
+    const bool is_covered = sample.key_sample.size() == LiveDataSize::kKeySampleSize ||
+                            (!sample.key_sample.empty() && sample.key_sample.back() > max_digest);
+    if (visited_count >= sample_count && is_covered) break;
     if (core.runtime.IsTimeSliceOver()) co_await core.runtime.Yield();
     CO_RETURN_IF_ERROR(core.CheckReadable());
     const KeyTable* table = core.keys->space().tables().FindTable(slot);
@@ -50,9 +61,8 @@ LiveDataSize& LiveDataSize::operator+=(const LiveDataSize& other) {
   return *this;
 }
 
-// A full sample says nothing about the digests above its last one.
 bool LiveDataSize::HasMostKeysOf(const LiveDataSize& other) const {
-  const uint64_t max_digest = key_sample.size() < kKeySampleSize ? UINT64_MAX : key_sample.back();
+  const uint64_t max_digest = GetMaxCoveredDigest(*this);
   size_t compared_count = 0;
   size_t found_count = 0;
   for (const uint64_t digest : other.key_sample) {
@@ -60,7 +70,10 @@ bool LiveDataSize::HasMostKeysOf(const LiveDataSize& other) const {
     ++compared_count;
     if (std::ranges::binary_search(key_sample, digest)) ++found_count;
   }
-  return other.key_sample.empty() || 2 * found_count > compared_count;
+  // With fewer digests, the survivors of a deletion of half of the keys could pass by chance.
+  constexpr size_t kMinComparedCount = 64;
+  return compared_count >= std::min(kMinComparedCount, other.key_sample.size()) &&
+         4 * found_count >= 3 * compared_count;
 }
 
 Task<Result<LiveDataSize>> EstimateLiveData(Store& store, SlotSet slots) {
@@ -71,7 +84,8 @@ Task<Result<LiveDataSize>> EstimateLiveData(Store& store, SlotSet slots) {
   const std::vector<SlotId> slot_ids = slots.ToVector();
   for (const SlotId slot : slot_ids) {
     CO_ASSIGN_OR_RETURN(const LiveDataSize slot_size,
-                        co_await SampleSlot(core, slot, kMaxSampledKeyCount / slot_ids.size()));
+                        co_await SampleSlot(core, slot, kMaxSampledKeyCount / slot_ids.size(),
+                                            GetMaxCoveredDigest(size)));
     size += slot_size;
   }
   co_return size;

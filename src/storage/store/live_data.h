@@ -13,11 +13,12 @@ class Store;
 
 // The counts are estimates. They omit expired keys, and members that no checkpoint has flushed.
 struct LiveDataSize {
-  static constexpr size_t kKeySampleSize = 64;
+  static constexpr size_t kKeySampleSize = 256;
 
   // Requires that `other` has other slots.
   LiveDataSize& operator+=(const LiveDataSize& other);
-  // Whether about half of the keys of `other` exist here. Both come from one cluster.
+  // Whether the samples show that three quarters of the keys of `other` exist here. Both come from
+  // one cluster.
   bool HasMostKeysOf(const LiveDataSize& other) const;
 
   uint64_t key_count = 0;

@@ -19,7 +19,8 @@ namespace pinkv {
 // The numbers are stored. See docs/formats/level-5.md.
 enum class ShardPropertyKind : uint32_t {
   kMembership = 0,
-  kLogCursor = 1,  // See cluster/subscription/log_cursor.h.
+  kLogCursor = 1,         // See cluster/subscription/log_cursor.h.
+  kHandoffPositions = 2,  // See cluster/migration/ownership_repair.h.
 };
 
 struct PropertyKey {

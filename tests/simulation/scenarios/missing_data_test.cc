@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/condition.h"
+#include "base/serialization.h"
 #include "cluster/metadata/json.h"
+#include "cluster/migration/migration_state.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace pinkv {
@@ -362,6 +364,25 @@ TEST(MissingDataScenario, RollbackOverAMigrationThatOnlyItsTargetHasPublishedSto
   EXPECT_THAT(scenario.RecoverShard(scenario.source_shard()), HasSubstr("the last instance"));
   scenario.WaitUntil("the source serves",
                      [&] { return scenario.HasServingPrimary(scenario.source_shard()); });
+}
+
+// A standby of version 0.5 decodes that state from the archived log.
+TEST(MissingDataScenario, HandoffPositionLeavesTheMigrationStateAtLevel5) {
+  struct Level5MigrationState {
+    std::vector<SlotClaim> generations;
+    std::optional<IncomingSlots> incoming;
+    std::vector<Handoff> handoffs;
+    std::optional<LoggedChanges> changes;
+    std::optional<uint64_t> ownership_version;
+  };
+  MissingDataScenario scenario("migration state of a target", /*shard_count=*/2);
+  scenario.RequestMigration();
+  scenario.RunFor(3s);
+  scenario.WaitUntilSettled();
+  const ShardId target = scenario.target_shard();
+  ASSERT_EQ(scenario.GetOwner(), target);
+  const Store& store = scenario.GetPrimaryNode(target).FindCopy(target)->store;
+  EXPECT_TRUE(Decode<Level5MigrationState>(store.migration_state()));
 }
 
 TEST(MissingDataScenario, RollbackOfAllVolumesToBeforeAMigrationStopsBothShards) {
