@@ -800,5 +800,6 @@ today's.
 - [561: while a store refuses DELETE, each retention pass slows the catalog](bug-561-refused-deletes-slow-the-catalog.md)
 - [562: `status` reported an etcd with a slow disk as unreachable](bug-562-status-waits-for-its-own-probe.md)
 - [563: a voter that crashed just after its sync was discarded as damaged](bug-563-synced-voter-is-discarded.md)
+- [564: `status` counted the bytes of a publication that the cap refused](bug-564-status-counts-a-refused-publication.md)
 - [566: a standby on 0.5 stopped following once its upgraded source migrated slots](bug-566-old-standby-stops-at-migration.md)
 - [567: a sampling error pruned the backup before a partial mass deletion](bug-567-sampling-error-prunes-backup.md)

@@ -232,3 +232,6 @@ An independent tester (model) has since read some of those. `DeferredMergeTest`,
 
 `FollowingScenario.EachTransactionCommitsOnceThroughFaultsAndMigrations` now has the simulator's operator, who declares a wiped disk lost after 20 s. New random draws wiped a primary's disk just after a
 replica's power loss, where the shard [must wait](bug-397-empty-mount-point-counts-as-lost-disk.md) for that declaration. Its checks are unchanged, and it passes with 40 further seeds.
+
+`BlockedClientsTest.ReplicaWithABacklogServesNoChannelOfADepartedSlot` deferred a replica that could become the migration's exporter, and so failed for half of all seeds. It now defers both, and makes
+the same assertions on the other one. A second reader (model) found it as strict.
