@@ -800,3 +800,4 @@ today's.
 - [561: while a store refuses DELETE, each retention pass slows the catalog](bug-561-refused-deletes-slow-the-catalog.md)
 - [562: `status` reported an etcd with a slow disk as unreachable](bug-562-status-waits-for-its-own-probe.md)
 - [563: a voter that crashed just after its sync was discarded as damaged](bug-563-synced-voter-is-discarded.md)
+- [565: one short delay kept a replica's link full of refused speculative batches](bug-565-refused-speculative-batches-fill-a-link.md)

@@ -53,6 +53,9 @@ Three conditions keep those cases rare, and the old behaviour wherever it costs 
   failure has always found some logged batch in flight.
 - **The oldest check is younger than 100 ms,** and the batch has no control record and at most 256 KiB.
 
+A refusal repeats all that was sent behind the batch. So a replica gets none while it lags, or soon
+after a refusal ([bug 565](bug-565-refused-speculative-batches-fill-a-link.md)).
+
 The two new fields need format level 6, so a cluster with a node of 0.5 sends neither.
 
 ## The model

@@ -9,6 +9,7 @@
 #include "cluster/replication/log_stream_scheduler.h"
 #include "cluster/replication/quorum.h"
 #include "cluster/replication/round_trip_meter.h"
+#include "cluster/replication/speculation_throttle.h"
 #include "cluster/replication/speculative_log.h"
 
 namespace pinkv {
@@ -91,6 +92,7 @@ class LogSender {
   PeerAddress replica_;
   Incarnation replica_incarnation_;            // Of the current connection.
   std::optional<RoundTripMeter> round_trips_;  // Of the current connection.
+  SpeculationThrottle speculation_throttle_;
   std::optional<LogAddress> needed_address_;
   MonotonicTime last_ack_time_;
   std::optional<CopyId> relay_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "cluster/replication/speculation_throttle.h"
 
 namespace pinkv {
 namespace {
@@ -19,8 +20,6 @@ constexpr uint64_t kMinSeriesRoundCount = 8;
 constexpr Duration kMaxSeriesGap = 100ms;
 // No further batch is sent behind a check that is older than this.
 constexpr Duration kMaxCheckAge = 100ms;
-// Beyond this size the transfer takes longer than the round, and the copy would stall the loop.
-constexpr size_t kMaxRecordBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -53,7 +52,7 @@ LogAddress SpeculativeLog::PrepareBatches(uint64_t round) {
   while (true) {
     const LogPosition previous = batches_.empty() ? log_end : batches_.back().end;
     const auto batch = store_.FindSpeculativeBatch(previous.address, min_start_time);
-    if (!batch || batch->clock_round > round || batch->records.size() > kMaxRecordBytes) {
+    if (!batch || batch->clock_round > round || batch->records.size() > kMaxSpeculativeBytes) {
       return previous.address;
     }
     Buffer bytes = Buffer::Allocate(kBatchHeaderBytes + batch->records.size());

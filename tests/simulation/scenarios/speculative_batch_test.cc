@@ -10,16 +10,21 @@
 namespace pinkv {
 namespace {
 
+using testing::AllOf;
 using testing::AnyOf;
+using testing::Each;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::SizeIs;
 
 constexpr std::string_view kSendProbe = "replication.speculative_batch_sent";
 constexpr std::string_view kRefusalProbe = "replication.speculative_batch_refused";
 constexpr std::string_view kDiscardProbe = "clock.held_batches_discarded";
 constexpr std::string_view kStepDownProbe = "clock.unresolved_batches_end_epoch";
 constexpr int kSeriesWriteCount = 20;
+// Two streams with their headers, and a few repeated batches.
+constexpr double kMaxSendRatio = 2.25;
 
 const auto kIsOk = HasSubstr("OK");
 const auto kIsRefused = AnyOf(HasSubstr("TRYAGAIN"), HasSubstr("MOVED"));
@@ -74,6 +79,23 @@ class SpeculativeBatchScenario : public StoppedClockScenario {
     EXPECT_GE(GetProbeCount(kSendProbe), count + 2);
     return socket;
   }
+  // Writes 1 MB/s with deadlines for `duration`, without waiting for replies. Returns the bytes
+  // that the primary has sent per written byte, which is 2 if each replica gets each batch once.
+  double MeasureSendRatio(Duration duration) {
+    constexpr Duration kWriteInterval = 4ms;
+    const std::string value(4000, 'x');
+    std::string request;
+    AppendRequest(request, std::vector<std::string_view>{"SET", "load", value, "EX", "3600"});
+    const uint64_t start_bytes = primary_.machine().sent_bytes();
+    const auto socket = SendPipeline({});
+    const auto write_count = static_cast<size_t>(duration / kWriteInterval);
+    for (size_t index = 0; index < write_count; ++index, RunFor(kWriteInterval)) {
+      socket->Send(request);
+    }
+    EXPECT_THAT(WaitForReplies(*socket, write_count), AllOf(SizeIs(write_count), Each(kIsOk)));
+    return static_cast<double>(primary_.machine().sent_bytes() - start_bytes) /
+           static_cast<double>(write_count * value.size());
+  }
   // Has the effect of a vote that moves the primary's time ahead, but leaves the time as it is.
   void InvalidateStamps() {
     ShardClock& clock = GetStore(primary_).clock();
@@ -117,6 +139,20 @@ TEST(SpeculativeBatchScenario, WriteOfASeriesTakesOneRoundTripInsteadOfTwo) {
   EXPECT_GE(measure_write(), 2 * kRoundTrip);
   WriteSeries(scenario);
   for (int count = 0; count < 10; ++count) EXPECT_LT(measure_write(), kRoundTrip * 3 / 2);
+}
+
+TEST(SpeculativeBatchScenario, HealthyLinksCarryEveryBatchOfALoadSpeculatively) {
+  for (const Duration round_trip : {2ms, 10ms}) {
+    SpeculativeBatchScenario scenario(fmt::format("a round trip of {} ms", round_trip / 1ms));
+    for (const size_t index : {0, 1}) {
+      scenario.network().SetLinkDelay(scenario.primary().name(), scenario.replica(index).name(),
+                                      round_trip);
+    }
+    const uint64_t count = scenario.GetProbeCount(kSendProbe);
+    EXPECT_LT(scenario.MeasureSendRatio(4s), kMaxSendRatio);
+    // The load has 1,000 writes, and each replica gets nearly all of them in a batch of their own.
+    EXPECT_GE(scenario.GetProbeCount(kSendProbe) - count, 1900);
+  }
 }
 
 TEST(SpeculativeBatchScenario, NoneIsSentBeforeEveryNodeIsUpgraded) {
@@ -192,6 +228,86 @@ TEST(SpeculativeBatchScenario, DelayedBatchIsRefusedAndSentAgainWithItsSuccessor
   scenario.ExpectOnAllCopies({"GET", "count"}, scenario.Call({"GET", "count"}));
   EXPECT_EQ(scenario.GetProbeCount(kRefusalProbe), 2);
   EXPECT_EQ(scenario.GetProbeCount(kDiscardProbe), 0);
+}
+
+TEST(SpeculativeBatchScenario, ReplicaBehindASlowLinkCatchesUpAfterAStall) {
+  SpeculativeBatchScenario scenario("a stall of a slow link");
+  const std::string primary = scenario.primary().name();
+  const std::string replica = scenario.replica(0).name();
+  // The link carries 1.6 MB/s.
+  scenario.network().options().socket_buffer_bytes = 32 * kKiB;
+  scenario.network().SetLinkDelay(primary, replica, 20ms);
+  scenario.MeasureSendRatio(1s);
+  scenario.network().BlockLink(primary, replica);
+  scenario.MeasureSendRatio(600ms);
+  scenario.network().UnblockLink(primary, replica);
+  scenario.MeasureSendRatio(4s);
+  EXPECT_LT(scenario.MeasureSendRatio(2s), kMaxSendRatio);
+  EXPECT_GT(scenario.GetLogEnd(scenario.replica(0)) + 100 * kKiB,
+            scenario.GetLogEnd(scenario.primary()));
+  EXPECT_EQ(scenario.GetProbeCount(kRefusalProbe), 1);
+}
+
+TEST(SpeculativeBatchScenario, NoneIsSentToADistantReplica) {
+  SpeculativeBatchScenario scenario("a lasting delay beyond the tolerance");
+  scenario.network().SetLinkDelay(scenario.primary().name(), scenario.replica(0).name(), 250ms);
+  scenario.MeasureSendRatio(1s);
+  EXPECT_LT(scenario.MeasureSendRatio(8s), kMaxSendRatio);
+  EXPECT_EQ(scenario.GetProbeCount(kRefusalProbe), 1);
+}
+
+TEST(SpeculativeBatchScenario, NoneIsSentBehindALargeBatch) {
+  SpeculativeBatchScenario scenario("a large value on a slow link");
+  scenario.network().options().socket_buffer_bytes = 32 * kKiB;
+  scenario.network().SetLinkDelay(scenario.primary().name(), scenario.replica(0).name(), 25ms);
+  ASSERT_THAT(scenario.Call({"SET", "large", std::string(400 * kKiB, 'x'), "EX", "60"}), kIsOk);
+  WriteSeries(scenario);
+  scenario.RunFor(1s);
+  EXPECT_EQ(scenario.GetLogEnd(scenario.replica(0)), scenario.GetLogEnd(scenario.primary()));
+  EXPECT_EQ(scenario.GetProbeCount(kRefusalProbe), 0);
+}
+
+TEST(SpeculativeBatchScenario, RecurringStallsRepeatFewBytes) {
+  constexpr int kStallCount = 20;
+  SpeculativeBatchScenario scenario("a fast link that stalls half of the time");
+  const std::string primary = scenario.primary().name();
+  const std::string replica = scenario.replica(0).name();
+  double ratio_sum = 0;
+  for (int count = 0; count < kStallCount; ++count) {
+    scenario.network().BlockLink(primary, replica);
+    ratio_sum += scenario.MeasureSendRatio(300ms);
+    scenario.network().UnblockLink(primary, replica);
+    ratio_sum += scenario.MeasureSendRatio(300ms);
+  }
+  EXPECT_LT(ratio_sum / (2 * kStallCount), kMaxSendRatio);
+  EXPECT_GE(scenario.GetProbeCount(kRefusalProbe), 2);
+}
+
+TEST(SpeculativeBatchScenario, SpeculationResumesAfterAStall) {
+  for (const bool continues_load : {false, true}) {
+    constexpr Duration kRoundTrip = 10ms;
+    SpeculativeBatchScenario scenario(fmt::format("a stall of both links, {}", continues_load));
+    scenario.metadata().SetAvailable(true);
+    const auto set_delay = [&](Duration delay) {
+      for (const size_t index : {0, 1}) {
+        scenario.network().SetLinkDelay(scenario.primary().name(), scenario.replica(index).name(),
+                                        delay);
+      }
+    };
+    set_delay(250ms);
+    scenario.MeasureSendRatio(100ms);
+    EXPECT_EQ(scenario.GetProbeCount(kRefusalProbe), 2);
+    set_delay(kRoundTrip);
+    if (continues_load) {
+      scenario.MeasureSendRatio(3s);
+    } else {
+      scenario.RunFor(61s);
+    }
+    WriteSeries(scenario);
+    const uint64_t count = scenario.GetProbeCount(kSendProbe);
+    WriteSeries(scenario);
+    EXPECT_GE(scenario.GetProbeCount(kSendProbe), count + kSeriesWriteCount);
+  }
 }
 
 TEST(SpeculativeBatchScenario, AcceptedBatchIsLoggedAlthoughItsStampHasBecomeInvalid) {
