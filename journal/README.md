@@ -801,5 +801,6 @@ today's.
 - [562: `status` reported an etcd with a slow disk as unreachable](bug-562-status-waits-for-its-own-probe.md)
 - [563: a voter that crashed just after its sync was discarded as damaged](bug-563-synced-voter-is-discarded.md)
 - [564: `status` counted the bytes of a publication that the cap refused](bug-564-status-counts-a-refused-publication.md)
+- [565: one short delay kept a replica's link full of refused speculative batches](bug-565-refused-speculative-batches-fill-a-link.md)
 - [566: a standby on 0.5 stopped following once its upgraded source migrated slots](bug-566-old-standby-stops-at-migration.md)
 - [567: a sampling error pruned the backup before a partial mass deletion](bug-567-sampling-error-prunes-backup.md)
