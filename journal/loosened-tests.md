@@ -235,3 +235,8 @@ replica's power loss, where the shard [must wait](bug-397-empty-mount-point-coun
 
 `BlockedClientsTest.ReplicaWithABacklogServesNoChannelOfADepartedSlot` deferred a replica that could become the migration's exporter, and so failed for half of all seeds. It now defers both, and makes
 the same assertions on the other one. A second reader (model) found it as strict.
+
+`DiskSpaceScenario.PausedReplicaLosesItsLeaseBeforeAWriteIsRefused` is **looser by a sixteenth.** It required that a log lease survive 8 MiB of values on a disk of 16 MiB. Those pin 9.8 to 10.1 MB,
+and the documented limit allows 9.5 to 10.1, depending on a checkpoint's progress. So it failed for 10 of 60 seeds at d3ac0156, and new random draws made the default seed one of them. It now checks after
+7.5 MiB, and also that the lease pins 8 MiB by then. The total of writes is the same, and 201 seeds pass. The limit seems to count a running checkpoint's output twice, as used space and in the reserve
+(from reading); that is unchanged.

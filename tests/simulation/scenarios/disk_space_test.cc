@@ -79,9 +79,12 @@ class SmallDisks : public Scenario {
 TEST(DiskSpaceScenario, PausedReplicaLosesItsLeaseBeforeAWriteIsRefused) {
   SmallDisks scenario("paused replica on small disks", 1);
   scenario.PauseReplica();
-  scenario.ExpectOverwrites({0}, kLeasedBytes);
+  // The log's blocks and segments make the lease about a sixth larger than the values.
+  constexpr uint64_t kRemainingBytes = kLeasedBytes / 16;
+  scenario.ExpectOverwrites({0}, kLeasedBytes - kRemainingBytes);
   EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 0);
-  EXPECT_LT(scenario.ExpectOverwrites({0}, 3 * kCapacityBytes), 100ms);
+  EXPECT_GE(scenario.GetLeasedBytes(scenario.GetPrimaryNode({0})), kLeasedBytes);
+  EXPECT_LT(scenario.ExpectOverwrites({0}, kRemainingBytes + 3 * kCapacityBytes), 100ms);
   EXPECT_EQ(scenario.GetProbeCount("lease.revoked"), 2);
   EXPECT_EQ(scenario.GetProbeCount("store.reclaiming_leased_space"), 0);
   scenario.RestoreDisksAndCheck();
