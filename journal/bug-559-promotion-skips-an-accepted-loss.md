@@ -1,6 +1,6 @@
 # Bug 559: after `accept-loss` in the source, a promotion dropped that slot's archived writes
 
-Found in unreleased code by an independent tester (model), who tried to break the fix of bug 541. Fixed; no tester has tried to break this fix.
+Found in unreleased code by an independent tester (model), who tried to break the fix of bug 541. Fixed. A later tester found no loss, but a [doubled wait](bug-569-promotion-waits-twice.md).
 
 **How it showed.** A slot of the source was lost for a minute, so the standby's loads of it failed. The operator accepted the loss, a client wrote to the slot, and the region
 was lost. `promote --wait` exited with 0 after 4 s, and the slot had its value from before the loss.

@@ -1,6 +1,6 @@
 # Bug 563: a voter that crashed just after its sync was discarded as damaged
 
-Found in unreleased code by the simulator's fixed seeds (seed 591). Fixed; no tester has tried to break this fix.
+Found in unreleased code by the simulator's fixed seeds (seed 591). Fixed. An independent tester (model) found it too, and confirmed the fix.
 
 **How it showed.** A new copy of an idle shard lost power 4 ms after its sync. The primary promoted it meanwhile, because it had acknowledged the whole log. At its restart it said that its
 files `*.log` were missing, and was synced again. Nothing was lost, but a real shard would have sent 150 GB once more.

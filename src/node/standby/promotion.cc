@@ -247,6 +247,8 @@ class Promotion {
       CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(state.catalog, GetDeadline()));
       CO_RETURN_IF_ERROR(co_await WriteMark());
       CO_ASSIGN_OR_RETURN(state, co_await LoadArchiveState());
+      // Newer log may end a loss, so the earlier failures of loads prove nothing.
+      if (FindRunningSlots(first_state, state)) load_deadline_ = kNoDeadline;
     }
     CO_RETURN_IF_ERROR(co_await CatchUpWithCatalog(state.catalog, GetDeadline()));
     const SlotSet running_slots = FindRunningSlots(first_state, state).value_or(SlotSet());
@@ -282,11 +284,10 @@ class Promotion {
               status_.unloadable_slots.Contains(entry.first)) ||
              end.FindContinuation(entry.first, entry.second) == Continuation::kNone;
     };
-    MonotonicTime load_deadline = kNoDeadline;
     const auto has_caught_up = [&]() -> Task<Result<bool>> {
       if (!(status_.unloadable_slots - exempt_slots).empty()) {
-        load_deadline = std::min(load_deadline, runtime_.Now() + kLoadFailureTimeout);
-        if (runtime_.Now() >= load_deadline) {
+        load_deadline_ = std::min(load_deadline_, runtime_.Now() + kLoadFailureTimeout);
+        if (runtime_.Now() >= load_deadline_) {
           // The log after a snapshot may end its loss, which only the repeated load has ruled out.
           exempt_slots = end.ListLostSlots();
           if (!(status_.unloadable_slots - exempt_slots).empty())
@@ -353,6 +354,7 @@ class Promotion {
   bool is_marked_ = false;
   bool may_be_marked_ = false;
   StandbyStatus status_;
+  MonotonicTime load_deadline_ = kNoDeadline;  // Until then, failed loads are repeated.
   MonotonicTime report_time_ = runtime_.Now();
 };
 

@@ -50,7 +50,7 @@ double SumObsoleteBytes(const SlotRun& part, double member_bytes) {
   int64_t removal_count = std::min<int64_t>(part.member_count, 0);
   for (const auto& group : part.groups) {
     obsolete_bytes += group->obsolete_bytes;
-    removal_count += group->removal_count;
+    removal_count += static_cast<int64_t>(group->removal_count);
   }
   return static_cast<double>(obsolete_bytes) +
          member_bytes * static_cast<double>(std::max<int64_t>(removal_count, 0));

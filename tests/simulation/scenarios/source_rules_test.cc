@@ -261,5 +261,21 @@ TEST(SourceRulesScenario, PromotionHasTheWritesAfterAnAcceptedLoss) {
   EXPECT_EQ(regions.standby().CallPrimary({"GET", key}), R"("new")");
 }
 
+TEST(SourceRulesScenario, PromotionWaitsOnlyOnceForALostSlot) {
+  TwoRegions regions("lost slot before a promotion");
+  Scenario& source = regions.source();
+  const std::string key = regions.MakeKey("key");
+  source.CallPrimary({"SET", key, "old"});
+  regions.StartAndLoad();
+  LoseMigratedSlot(regions, source);
+  regions.RunFor(70s);
+  regions.DestroySource();
+  const Duration start_time = regions.standby().GetElapsedTime();
+  ASSERT_EQ(DescribeResult(regions.Run(regions.Promote({.waits = true}))), "OK");
+  const Duration duration = regions.standby().GetElapsedTime() - start_time;
+  EXPECT_GT(duration, 2min);
+  EXPECT_LT(duration, 3min);
+}
+
 }  // namespace
 }  // namespace pinkv

@@ -22,6 +22,7 @@ class HeapCollapserTest : public testing::Test, public HeapCollapser::Memory {
  protected:
   std::vector<uintptr_t> ListFrames() override {
     std::vector<uintptr_t> frames;
+    frames.reserve(resident_bytes_.size());
     for (const auto& [frame, byte_count] : resident_bytes_) frames.push_back(frame);
     return frames;
   }

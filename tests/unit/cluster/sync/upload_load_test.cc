@@ -53,6 +53,7 @@ TEST_F(UploadLoadTest, SimultaneousRepairsChooseDifferentSources) {
   const std::vector shards = {AddRepair("a", "b"), AddRepair("c", "d"), AddRepair("a", "b"),
                               AddRepair("c", "d")};
   std::vector<std::string> sources;
+  sources.reserve(shards.size());
   for (const ShardId shard : shards) sources.push_back(SelectSource(shard));
   EXPECT_THAT(sources, ElementsAre("b", "d", "a", "c"));
 }
