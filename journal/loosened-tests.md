@@ -240,3 +240,8 @@ the same assertions on the other one. A second reader (model) found it as strict
 and the documented limit allows 9.5 to 10.1, depending on a checkpoint's progress. So it failed for 10 of 60 seeds at d3ac0156, and new random draws made the default seed one of them. It now checks after
 7.5 MiB, and also that the lease pins 8 MiB by then. The total of writes is the same, and 201 seeds pass. The limit seems to count a running checkpoint's output twice, as used space and in the reserve
 (from reading); that is unchanged.
+
+An independent tester (model) has read these. `EachTransactionCommitsOnce...` is looser: the operator declares every wiped disk, so the test no longer requires a recovery without one. If the double count is
+real, the old disk space test was right, so that is an open lead. `LocalClusterTest` is slightly looser. `MultiplexingClientsKeepTheirGoodput`, which required more refusals than answers only because of
+[bug 486](bug-486-disk-overload-refuses-cached-keys.md), and `RequestCostTest` are as strict. Unit tests have replaced the scripts of bugs 486, 556 and 560; the last is narrower, and checks neither the revocation nor
+the disk use. Scenarios have replaced those of bugs 467 to 469.
