@@ -15,9 +15,18 @@ constexpr double kMinDiskUtilization = 0.75;
 // A segment is scanned only after this many misses, and one for each kBytesPerMiss of its size.
 constexpr uint64_t kMinMissCount = 8;
 constexpr uint64_t kBytesPerMiss = kMiB;
-// A throttle serves them in turn with the 48 small reads of ReadLimiter, so they get a quarter of
-// the operations: 3,000 IOPS then give the 150 MiB/s of such a disk.
-constexpr size_t kConcurrentReadCount = 16;
+// A node's scans then get at most 9% of its read operations, and at 3,000 IOPS about half of the
+// 150 MiB/s of such a disk, however many copies it has.
+constexpr uint64_t kScanBytesPerClientRead = 24 * kKiB;
+// Enough for the client reads that a throttle admits at once.
+constexpr uint64_t kMaxReadBudgetBytes = 4 * kMiB;
+constexpr Duration kBudgetPollInterval = 10ms;
+constexpr Duration kBudgetTimeout = 2s;
+constexpr size_t kConcurrentReadCount = 4;
+// After kMinYieldSampleBytes, a scan ends if it has read more than this per byte that it has
+// cached.
+constexpr uint64_t kMaxReadAmplification = 8;
+constexpr uint64_t kMinYieldSampleBytes = 4 * kMiB;
 // The node raises a cache's capacity in steps, as far as the cache has used it.
 constexpr Duration kCapacityPollInterval = 20ms;
 constexpr Duration kCapacityTimeout = 600ms;
@@ -49,6 +58,10 @@ void CacheFiller::RecordMiss(const KeyEntry& entry) {
   if (ShouldStart()) scope_.Spawn(FillCache());
 }
 
+void CacheFiller::RecordDiskRead() {
+  read_budget_bytes_ = std::min(read_budget_bytes_ + kScanBytesPerClientRead, kMaxReadBudgetBytes);
+}
+
 bool CacheFiller::ShouldStart() const {
   const StorageContext& context = space_.context();
   return scope_.empty() && context.peer_values != nullptr && cache_.IsUnderfilled() &&
@@ -75,11 +88,12 @@ std::optional<SegmentHandle> CacheFiller::SelectSegment() const {
 }
 
 Task<> CacheFiller::FillCache() {
+  read_budget_bytes_ = scanned_bytes_ = cached_bytes_ = 0;
   while (const std::optional<SegmentHandle> segment = SelectSegment()) {
     const Status status = co_await ScanSegment(*segment);
     miss_counts_[*segment] = 0;
-    if (status) continue;
-    if (status.error().code != ErrorCode::kLimitExceeded) {
+    if (status && !HasLowYield()) continue;
+    if (HasLowYield() || status.error().code != ErrorCode::kLimitExceeded) {
       co_await space_.context().runtime.Sleep(kRetryDelay);
     }
     break;
@@ -98,10 +112,14 @@ Task<Status> CacheFiller::ScanSegment(SegmentHandle segment) {
 
 Task<Status> CacheFiller::ScanSections(SegmentHandle segment, SectionFileRef file,
                                        SectionRange sections) {
+  if (HasLowYield())
+    co_return MakeError(ErrorCode::kLimitExceeded, "the scan caches too few bytes");
+  const uint64_t step_bytes = std::min(sections.CountBytes(), kBackgroundStepBytes);
+  CO_RETURN_IF_ERROR(co_await AcquireReadBudget(step_bytes));
   StorageContext& context = space_.context();
   ValueSegmentReader reader(context, file, ValueSegmentReader::Access::kIndexAndRecords,
                             /*work_class=*/std::nullopt);
-  reader.LimitReadAhead(std::min(sections.CountBytes(), kBackgroundStepBytes));
+  reader.LimitReadAhead(step_bytes);
   std::vector<IndexEntry> records;
   std::vector<KeyLookup> lookups;
   for (const Section& section : sections) {
@@ -120,16 +138,41 @@ Task<Status> CacheFiller::ScanSections(SegmentHandle segment, SectionFileRef fil
       space_.tables().PrefetchAll(lookups);
       for (const IndexEntry& record : batch) {
         if (FindUncachedEntry(segment, file, section.slot, record) == nullptr) continue;
+        // A section that is larger than one step takes further reads.
+        if (sections.CountBytes() > step_bytes &&
+            !reader.FindBufferedBytes(record.file_offset, record.record_size)) {
+          CO_RETURN_IF_ERROR(co_await AcquireReadBudget(step_bytes));
+        }
         CO_ASSIGN_OR_RETURN(const std::string_view bytes, co_await reader.ReadStoredRecord(record));
         // The key may have changed during that read.
         KeyEntry* entry = FindUncachedEntry(segment, file, section.slot, record);
         const Result<PutRecord> put = DecodeStoredRecord(bytes, *file, record.file_offset);
         if (entry != nullptr && put && context.hasher.ComputeDigest(put->key) == record.digest) {
           cache_.Prefill(section.slot, *entry, {put->key, put->value});
+          cached_bytes_ += record.record_size;
         }
       }
     }
   }
+  scanned_bytes_ += sections.CountBytes();
+  co_return {};
+}
+
+bool CacheFiller::HasLowYield() const {
+  return scanned_bytes_ >= kMinYieldSampleBytes &&
+         scanned_bytes_ > cached_bytes_ * kMaxReadAmplification;
+}
+
+Task<Status> CacheFiller::AcquireReadBudget(uint64_t byte_count) {
+  Runtime& runtime = space_.context().runtime;
+  const MonotonicTime deadline = runtime.Now() + kBudgetTimeout;
+  while (read_budget_bytes_ < byte_count) {
+    if (runtime.Now() >= deadline) {
+      co_return MakeError(ErrorCode::kLimitExceeded, "the scan's read budget is exhausted");
+    }
+    co_await runtime.Sleep(kBudgetPollInterval);
+  }
+  read_budget_bytes_ -= byte_count;
   co_return {};
 }
 

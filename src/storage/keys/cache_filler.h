@@ -2,7 +2,9 @@
 //
 // Such a disk has bandwidth to spare. Busy keys are rewritten often and so gather in few segments,
 // which the misses reveal: the segment with the most misses per byte is scanned first. It changes
-// only the cache, and leaves damage to the other readers. See journal/cache-filling.md.
+// only the cache, and leaves damage to the other readers. Each local read of a client adds to the
+// scan's byte budget, so the scans of all copies together are bounded by the node's read rate. See
+// journal/cache-filling.md.
 #pragma once
 
 #include <optional>
@@ -25,15 +27,19 @@ class CacheFiller {
 
   // For a value that a client's request has not found in the cache.
   void RecordMiss(const KeyEntry& entry);
+  // For a small value that is read from this node's disk.
+  void RecordDiskRead();
 
  private:
   bool ShouldStart() const;
   std::optional<SegmentHandle> SelectSegment() const;
   Task<> FillCache();
-  // Both fail with kLimitExceeded once the cache stays full.
+  // These fail with kLimitExceeded once the cache stays full, or the read budget stays exhausted.
   Task<Status> ScanSegment(SegmentHandle segment);
   Task<Status> ScanSections(SegmentHandle segment, SectionFileRef file, SectionRange sections);
   Task<Status> WaitForFreeMemory();
+  Task<Status> AcquireReadBudget(uint64_t byte_count);
+  bool HasLowYield() const;
   // The key's entry if `record`, an index entry of `file`, is its current value and not cached.
   KeyEntry* FindUncachedEntry(SegmentHandle segment, const SectionFileRef& file, SlotId slot,
                               const IndexEntry& record) const;
@@ -42,6 +48,10 @@ class CacheFiller {
   ValueCache& cache_;
   std::vector<uint32_t> miss_counts_;  // By SegmentHandle. They decay.
   uint64_t total_miss_count_ = 0;
+  // Of the current scan.
+  uint64_t read_budget_bytes_ = 0;
+  uint64_t scanned_bytes_ = 0;
+  uint64_t cached_bytes_ = 0;
   TaskScope scope_;
 };
 

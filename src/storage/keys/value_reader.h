@@ -64,7 +64,7 @@ class ValueReader {
   // destruction.
   class MeteredRead {
    public:
-    MeteredRead(const ValueReader& reader, const StoredRecord& stored);
+    MeteredRead(ValueReader& reader, const StoredRecord& stored);
     MeteredRead(const MeteredRead&) = delete;
     MeteredRead& operator=(const MeteredRead&) = delete;
     ~MeteredRead();

@@ -31,6 +31,19 @@ class CacheFillingScenario : public testing::Test {
     TakeCheckpoints();
   }
 
+  // Puts each busy key next to a value that is too large for a scan to cache, and restarts. Every
+  // third key is then read, so all of those segments have enough misses before the throttle starts.
+  void RestartWithMixedSegments() {
+    for (int index = 0; index < kBusyKeyCount; ++index) {
+      scenario_.CallPrimary({"SET", std::to_string(index), std::string(100, 'm')});
+      scenario_.CallPrimary({"SET", fmt::format("large{}", index), std::string(16 * kKiB, 'l')});
+    }
+    TakeCheckpoints();
+    RestartAllNodes();
+    ReadBusyKeys('m', /*first_index=*/0, /*step=*/3);
+    ThrottleDisks();
+  }
+
   void TakeCheckpoints() {
     const LogAddress cut = GetStore(scenario_.GetPrimaryNode(kShard)).applied().address;
     for (SimulatedNode& node : scenario_.nodes()) {
@@ -115,6 +128,26 @@ TEST_F(CacheFillingScenario, ScanCachesNoRecordThatALaterSegmentReplaces) {
   ReadBusyKeys('a', /*first_index=*/1, /*step=*/2);
   EXPECT_GT(scenario_.GetProbeCount("value_cache.segment_scanned"), 0U);
   ReadBusyKeys('b', /*first_index=*/0, /*step=*/2);
+}
+
+// See bug 568. The bound is per client read, so it also holds for the sum of a node's copies.
+TEST_F(CacheFillingScenario, ScanReadsInProportionToClientReads) {
+  RestartWithMixedSegments();
+  const DiskCounters& counters = scenario_.GetPrimaryNode(kShard).disk().counters();
+  const uint64_t read_bytes = counters.read_bytes;
+  const uint64_t cold_read_count = CountColdReads();
+  ReadBusyKeys('m', /*first_index=*/1, /*step=*/12);
+  EXPECT_GT(scenario_.GetProbeCount("value_cache.segment_scanned"), 0U);
+  EXPECT_LT(counters.read_bytes - read_bytes, (CountColdReads() - cold_read_count) * 32 * kKiB);
+}
+
+TEST_F(CacheFillingScenario, ScanEndsIfItCachesFewOfTheBytesThatItReads) {
+  RestartWithMixedSegments();
+  ReadBusyKeys('m', /*first_index=*/1, /*step=*/3);
+  ReadBusyKeys('m', /*first_index=*/2, /*step=*/3);
+  const uint64_t scan_count = scenario_.GetProbeCount("value_cache.segment_scanned");
+  EXPECT_GT(scan_count, 0U);
+  EXPECT_LT(scan_count, 10U);  // Of about 24 mixed segments.
 }
 
 TEST_F(CacheFillingScenario, FullCacheIsNotScannedAgain) {
