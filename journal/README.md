@@ -804,4 +804,5 @@ today's.
 - [565: one short delay kept a replica's link full of refused speculative batches](bug-565-refused-speculative-batches-fill-a-link.md)
 - [566: a standby on 0.5 stopped following once its upgraded source migrated slots](bug-566-old-standby-stops-at-migration.md)
 - [567: a sampling error pruned the backup before a partial mass deletion](bug-567-sampling-error-prunes-backup.md)
+- [568: the scan that fills a cold cache starved client reads on a throttled disk](bug-568-cache-scan-starves-client-reads.md)
 - [569: with a slot that the source had lost, a promotion took four minutes instead of two](bug-569-promotion-waits-twice.md)

@@ -19,15 +19,27 @@ A primary that has restarted or taken over refilled its cache with one read per 
 `CacheFiller` starts only if the disk is above 75% of its learned IOPS cap and the cache is clearly not full. So a fast disk and a full cache never scan, and a cold read pays one increment. It stops when the
 memory is full. Scanned values get the priority of a key that was written once, so any value that is used displaces them.
 
-It is not paced by the background scheduler, which would slow it most when it is needed. Sixteen reads of 256 KiB queue with the 48 small ones, which gives them a quarter of the IOPS and about all of the bandwidth.
-The node's other primaries are slower for those seconds.
+It is not paced by the background scheduler, which would slow it most when it is needed. Instead it may read 24 KiB for each small value that its copy reads from the local disk, in steps of 256 KiB.
+All scans of a node then take at most 9% of the operations, and half of the bandwidth of a disk with 3,000 IOPS and 150 MiB/s. A scan ends after 2 s without budget. After 4 MiB it also ends, for at least 10 s, if it has
+cached less than an eighth of the bytes that it has read.
+
+The first version had 16 unpaced reads per copy. With several primaries on a node, that [starved the clients](bug-568-cache-scan-starves-client-reads.md).
 
 ## Safety
 
 A record is cached only if the key's entry still refers to that file and offset, which is checked again after each read. Its chunk, its own checksum and its key's digest are verified. An error ends the scan for
-10 s and is not reported, because the scrubber and the requests find the same damage. `CacheFillingScenario` tests the selection, replaced records, and the two cases that must not scan.
+10 s and is not reported, because the scrubber and the requests find the same damage. `CacheFillingScenario` tests the selection, replaced records, the two bounds, and the two cases that must not scan.
 
 ## Result
+
+Three restarted nodes with four primaries each, 400,000 values of 100 bytes, throttles of 600 reads/s and 30 MiB/s, and uniform reads at 130% of that cap. One run each, at the same time on a busy machine:
+
+| Scan | Longest stall | Stalls of at most 25 ms from | A node reads under 20 values/s from |
+| --- | --- | --- | --- |
+| Unpaced | 0.50 s | second 2 | second 3 |
+| With the budget | 0.74 s | second 3 | second 6 |
+
+**All of the following figures are of the unpaced version, and were not measured again.** Expect the scan to take at least twice as long.
 
 Six nodes as processes on a busy machine, with cgroup throttles of 600 reads/s and 30 MB/s. Eight shards of 85 MB in segments of 6 MiB, caches of 13 to 30 MB, and 17,000 requests/s, which is about
 65% of the capacity. All nodes restart, and the load begins when they serve. Single runs, of this change alone:
