@@ -806,3 +806,4 @@ today's.
 - [567: a sampling error pruned the backup before a partial mass deletion](bug-567-sampling-error-prunes-backup.md)
 - [568: the scan that fills a cold cache starved client reads on a throttled disk](bug-568-cache-scan-starves-client-reads.md)
 - [569: with a slot that the source had lost, a promotion took four minutes instead of two](bug-569-promotion-waits-twice.md)
+- [570: reliefs move half of an ordinary shard, and overload its receiver (open)](bug-570-reliefs-move-ordinary-shards.md)

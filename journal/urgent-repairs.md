@@ -81,7 +81,7 @@ of all shards took 11.9 ms, against 12.2. Using the other zones' nodes would hal
 have to move again, and a large cluster has no shortage of targets (reasoned).
 
 The last row's copies became voters 1 to 4 s after their last byte, instead of 5 to 10. That run showed three more
-faults. Their corrections have unit tests, and no run on VMs yet:
+faults. Their corrections have unit tests. [On VMs](fleet-speed.md), all four repairs then started at once and took 96 to 104 s, but one source still sent two copies in every run.
 
 - Two repairs shared a source, because the other survivor was `cpu-starved`, which outranked the uploads. It no longer does.
 - That source [did not yield](link-controller.md#wrong-guesses) below 48 MB/s.

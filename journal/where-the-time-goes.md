@@ -1,5 +1,7 @@
 # Where the time goes
 
+These runs are of 150898cb. [The fleet's speed](fleet-speed.md) has the same table for 0.6.
+
 ## Questions for more than one machine
 
 One machine has no network delay, shares one disk between all nodes, and cannot serve 2 million
