@@ -1,6 +1,6 @@
 # Bug 570: reliefs move half of an ordinary shard, and overload its receiver
 
-Found by the developers, in the [main job on 180 throttled VMs](fleet-speed.md#the-full-size) at 253be1b4. Open. It was seen in one run, and has no test.
+Found by the developers, in the [main job on 180 throttled VMs](fleet-speed.md#the-full-size) at 253be1b4. Open. It was seen in one run.
 No answer was wrong and no request failed.
 
 **How it showed.** The fleet carried its normal load through a replacement and 30 migrations. Within 101 s the planner started eight reliefs, whose 25
@@ -30,3 +30,5 @@ the 30 migrations. The moved slots stay until a `rebalance`, and the budget of a
 
 **Fix.** None yet. A relief could require a load well above the cluster's median, since a slow machine is a case for a handover. A shard that has just
 given slots away should not receive any. `pinkv balancer pause` avoids it during planned moves.
+
+**Test.** `BalancingTest.ReliefSparesAnOrdinaryShardBesideOneWithLittleLoad` is an expected failure for the second cause. The first has none.

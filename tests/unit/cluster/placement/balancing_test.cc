@@ -1,5 +1,6 @@
 // Repair, balancing and recovery decisions, on views that the tests build directly.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -355,6 +356,18 @@ TEST_F(BalancingTest, ReliefTakesTheMostLoadPerByteWithinItsBudget) {
   EXPECT_THAT(ShedLoad(loads, {0}, receivers, 0).error().message, HasSubstr("budget"));
   EXPECT_THAT(ShedLoad(loads, {1}, std::span(receivers).subspan(1), UINT64_MAX).error().message,
               HasSubstr("at most half its load"));
+}
+
+// Bug 570, an expected failure.
+TEST_F(BalancingTest, ReliefSparesAnOrdinaryShardBesideOneWithLittleLoad) {
+  CreateCluster(6, 8);
+  auto slots = GenerateLoads();
+  for (SlotLoad& slot : slots) {
+    if (view_.FindSlotOwner(slot.slot) == ShardId{1}) slot.load /= 3;
+  }
+  const std::vector<ShardId> receivers = {{1}, {2}, {3}, {4}, {5}, {6}, {7}};
+  const bool is_relieved = ShedLoad(GroupByOwner(slots), {0}, receivers, UINT64_MAX).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_relieved), "is_relieved");
 }
 
 TEST_F(BalancingTest, ReliefSeparatesTwoHotSlots) {
