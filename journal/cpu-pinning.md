@@ -54,6 +54,8 @@ include the interrupts, the kernel's threads and the load generator, wherever th
 total falls by 0.02 to 0.08. The larger gain is the latency: 1.1 to 1.4 ms of the p90, which halves
 the share above 10 ms. The trial chose a random CPU and so nearly always avoided the interrupt's, which
 may be the rest of its gain. Here a pin lasted for one window only, and the first rule for retries applied.
+As whole builds, the pin and the [longer tick](tick-length.md#the-interval) together gain 21% in a sync, and
+the closed loop did 86, 97 and 95 thousand writes/s instead of 89, 80 and 72.
 
 | At rest; one run of 5 or 6 s each | Unpinned | Pinned |
 | --- | --- | --- |

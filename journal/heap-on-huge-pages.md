@@ -25,6 +25,8 @@ All figures are from a busy 32-core AMD VM, with a shard of 400 MB, 200 MB of `m
 In one process that collapsed and split its heap alternately, 23 times at 30,000 requests/s, **the user time fell by 10 ± 4%**, and the total by 3 ± 4%. The same test on a saturated loop showed no
 change in the total, 1 ± 2%, presumably because its batches adapt.
 
+On an idle VM it was timed only [together with the prefetching](second-prefetch.md#result), and the two lowered the user time by 13%.
+
 ## Design
 
 The memory sampler's thread calls `MADV_COLLAPSE` on each 2 MiB frame of the heap that has been three quarters resident for 4 s. No event loop takes a huge-page fault, which can last

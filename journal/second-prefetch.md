@@ -64,6 +64,17 @@ All kept changes, with the heap on huge pages, against `d3ac0156`. Both clusters
 **The user time fell by 16%, and the primary's whole cost by 6%.** The two replicas together took 6.2 to 7.0 µs before and 6.0 to 7.1 after, so no gain is shown there. That machine was too busy to compare
 latencies.
 
+On an idle 32-core VM, the same changes alternated three times with `d3ac0156`, in syncs of 1,300 MB at 45,000 requests/s:
+
+| | Before | After |
+| --- | --- | --- |
+| Writes/s per core | 17,466; 16,662; 16,244 | 17,896; 18,306; 17,636 |
+| Primary, µs per request | 20.2; 21.0; 21.9 | 19.2; 19.2; 19.2 |
+| Its user time | 10.0; 10.4; 10.8 | 9.2; 8.9; 9.0 |
+
+That is 7% more writes per core and 13% less user time. But a build with an unchanged primary took 19.1 to 22.4 µs in the same series, and on top of the pinned loop no gain was resolved; see
+[release-0.6-measurements.md](release-0.6-measurements.md#each-changes-own-gain).
+
 ## Cold reads: no gain
 
 **The number of reads is unchanged.** In the earlier replays, each further change of the [value cache's policy](value-cache.md) gained at most 0.3 points of misses, and most of the

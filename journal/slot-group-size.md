@@ -181,7 +181,11 @@ groups, and lost 0.05 with ten. The write p99 was higher too: 18 to 38 ms agains
 
 ### The final state
 
-It is not measured on an idle machine. Two clusters ran side by side on the busy one, each with 350 MB of
+On an idle VM with 1,300 MB of values, the receiver took 0.23 and 0.22 cores at 55,000 requests/s, against 0.30 and 0.29
+at `d3ac0156`, which is 4 to 5% of all copies. These changes alone, still with the kept parts, gave 0.22 to 0.23
+against 0.28 to 0.30 at 45,000/s, and the primary's loss did not recur. [All runs](release-0.6-measurements.md) are in their own entry.
+
+Before that, two clusters ran side by side on the busy one, each with 350 MB of
 values at 15,000 requests/s, through seven syncs in a row. The first took 15 s on both, the others 4 to 6.
 
 | CPU seconds | Receiver, before | After | Source, before | After |

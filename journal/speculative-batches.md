@@ -110,7 +110,11 @@ with an echo p99 of 10 to 20 ms instead of 6 to 11. No answer was wrong.
 | On loopback and a busy machine, alternating: one serial client's `SET EX`, p50 | 0.50, 2.42, 1.08 | 0.69, 0.72, 0.55 |
 | The same: `session` with 64 × 16, thousand writes/s | 215, 71, 93 | 157, 129, 199 |
 
-The last two rows resolve no difference. For safety, beside the model and the scenarios:
+The last two rows resolve no difference. On an [idle VM](release-0.6-measurements.md#commands-and-failovers), with all other changes of
+the release, the serial `SET EX` took 0.65 and 0.55 ms instead of 0.80 and 0.66, and the closed loop of `session` was 6% lower, within
+the old range.
+
+For safety, beside the model and the scenarios:
 
 | Check | Result |
 | --- | --- |

@@ -31,7 +31,11 @@ more than 3 ms, and is clearly the best when the host withholds CPU time. So a l
 
 Against the earlier policy, 4 ms saved 0.14 cores of the primary and 0.16 of the machine in syncs at
 55,000/s. At rest at 45,000/s on two CPUs it saved 0.20, at the same p99 and a median 0.8 ms higher.
-The final policy as a whole was not timed on an idle machine.
+
+**The final policy, with the pin and the replies' order, gains 21%.** In three alternating runs of syncs at
+45,000/s, `d3ac0156` did 17,466, 16,662 and 16,244 writes/s per core, and with only these changes 20,919, 19,751
+and 20,111. The write p99 was 11.3, 11.5 and 15.7 ms before, and 42.5, 9.2 and 8.8 after.
+[release-0.6-measurements.md](release-0.6-measurements.md#each-changes-own-gain) has the rest.
 
 - **Only from 32,000 requests/s on.** Below that, 128 connections share few packets in either interval,
   and the load may be background work. Such a loop keeps the earlier thresholds of 75 and 85%. The read
