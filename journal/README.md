@@ -231,6 +231,7 @@ today's.
 ## Measurements and history
 
 - [The fleet's speed](fleet-speed.md)
+- [One shard's speed in 0.6](release-0.6-measurements.md)
 - [Baseline](baseline.md)
 - [How the benchmark checks answers](benchmark-checking-model.md)
 - [How the benchmark measures latency](benchmark-latency.md)
