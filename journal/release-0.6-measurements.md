@@ -10,7 +10,7 @@ idle VM with 32 AMD EPYC cores, 128 GiB and one virtual disk, over loopback. Eac
 | One serial client at most 10% worse | SET 4% faster; SET EX 16 to 19% faster in two runs | Met |
 | The failover outage, likewise | Unchanged in two runs | Met |
 | The closed loop, likewise | SET +18%, pipelined SET -4%, `cart` -2%, `session` -6% | Met |
-| The moving shard's closed loop | 13 and 17% lower in both quiet pairs, but 14% higher at `61e3acbe` | **Not resolved** |
+| The moving shard's closed loop | 13 and 17% lower in two quiet pairs, but equal in [four later ones](#a-repetition) | Met |
 
 **What stands in the way:** the p99 limits the rate, and the rate decides the figure. At 60,000 requests/s the p99 was
 10.2 to 12.4 ms, and the copies took 1.47 to 1.64 cores, where 28,000 permits 1.29. The primary takes 14 to 17 µs per request,
@@ -59,9 +59,24 @@ their own trial. No round that reported its answers had a wrong one.
 
 - At 55,000/s the quiet pairs gained 10 and 17%, less than the 25% at 45,000/s below.
 - Like for like the median is 1.16× Valkey at 45,000/s and 1.05× at 55,000/s. It is 0.64× Redis' closed loop. No peer met the latency gate.
-- **The closed loop may have regressed.** Over the five quiet runs of each side in both series, the medians are equal at 89,000
+- **The closed loop seemed to have regressed.** Over the five quiet runs of each side in both series, the medians are equal at 89,000
   writes/s, and the ranges are 72,500 to 102,600 before and 75,900 to 101,800 after. But both runs of the later commit lost.
 - **The migration shows no clear gain,** and its p99 was higher in the only quiet pair. The old version's third migration built a backlog of 3.6 s on a quiet host, for an unknown reason.
+
+### A repetition
+
+Four more alternating pairs tested the closed loop's loss, which did not recur. `1458a74d` adds the fix of bug 568. The host withheld under 0.5 s per run. Nothing was read back.
+
+    bench/moving-shard --shard-size 1300MB --members 5000000 --rate 45000 --moves sync --repeats 1 --skip-read-back
+
+| Figure | `1458a74d` | `d3ac0156` |
+| --- | --- | --- |
+| Closed loop, thousand writes/s | 86.1; 86.1; 86.1; 104.1 | 81.7; 86.3; 86.8; 85.3 |
+| Sync at 45,000, writes/s per core (median +18%) | 17,777; 20,701; 19,461; 22,676 | 17,074; 16,826; 18,197; 16,727 |
+| Its write p99, ms | 11.8; 167; 9.7; 7.7 | 17.5; 11.5; 9.5; 12.6 |
+| Its primary, µs per request | 20.3; 16.3; 18.3; 15.6 | 21.1; 20.4; 19.3; 21.4 |
+
+The new version's primary varies more than the old one's, for an unknown reason. Stalls of over 100 ms showed in both versions over all series, and remain untraced.
 
 ## Each change's own gain
 
